@@ -4,8 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use rushkv_types::{Duration, Instant, StoreId};
 
-/// A primary stops reporting a learner once that is replaced. The planner avoids their link for this much longer.
-const RETENTION: Duration = Duration::from_secs(600);
+/// A primary stops reporting a learner once that is replaced. The planner then avoids their link for this many
+/// replacement timeouts, since one such timeout is all the evidence that the link is broken.
+const RETENTION_FACTOR: u32 = 10;
 /// A shorter failure may be the detection of a restart.
 const MIN_DESCRIBED_DURATION: Duration = Duration::from_secs(1);
 
@@ -43,9 +44,10 @@ impl BrokenLinks {
 
     /// Forgets old reports, and describes the others.
     pub fn build_view(&mut self, replacement_timeout: Duration, now: Instant) -> LinkView {
+        let retention = replacement_timeout * RETENTION_FACTOR;
         self.periods.retain(|_, (first, latest)| {
             now - *latest
-                < if *latest - *first >= replacement_timeout { RETENTION } else { MIN_DESCRIBED_DURATION }
+                < if *latest - *first >= replacement_timeout { retention } else { MIN_DESCRIBED_DURATION }
         });
         let list_links = |duration| {
             let periods = self.periods.iter().filter(|(_, (first, latest))| *latest - *first >= duration);

@@ -89,12 +89,6 @@ fn known_issue_primary_with_a_delay_below_the_timeout_keeps_its_role() {
 }
 
 #[test]
-#[should_panic(expected = "two members stay on one host")]
-fn known_issue_two_members_stay_on_one_host_after_a_repair() {
-    run_known_issue_plan("two_members_stay_on_one_host");
-}
-
-#[test]
 #[should_panic(expected = "no write and read completed within 10 s")]
 fn known_issue_lossy_primary_with_one_backup_keeps_its_role() {
     run_known_issue_plan("lossy_primary_with_one_backup");

@@ -277,6 +277,38 @@ fn target_that_only_the_managers_reach_is_replaced() {
     });
 }
 
+/// Cuts the only server of one of three hosts from its peers until it is replaced, and expects its return within
+/// 60 s after the links work again.
+fn assert_spread_returns_after_a_link_failure(replacement_timeout_ms: u64) {
+    let use_three_hosts = |plan: &mut Plan| {
+        (plan.topology.server_count, plan.topology.servers_per_host) = (5, 2);
+        plan.tuning.replacement_timeout_ms = replacement_timeout_ms;
+    };
+    run_adjusted_script(use_three_hosts, |script| {
+        let mut peers: Vec<_> = script.simulation.cluster.get_servers().collect();
+        let isolated = peers.pop().unwrap();
+        assert!(script.list_members().contains(&isolated));
+        let duration_ms = replacement_timeout_ms + 10_000;
+        script.cut_link(&[isolated], &peers, duration_ms);
+        script.execute_command("SET {s}:key 1");
+        script.run_for(duration_ms);
+        assert!(script.list_members().len() == 3 && !script.list_members().contains(&isolated));
+        script.run_for(60_000);
+        assert!(script.list_members().contains(&isolated), "two members stay on one host");
+    });
+}
+
+#[test]
+fn avoidance_of_a_link_scales_with_the_replacement_timeout() {
+    assert_spread_returns_after_a_link_failure(4_000);
+}
+
+#[test]
+#[should_panic(expected = "two members stay on one host")]
+fn known_issue_restored_link_is_avoided_for_ten_minutes() {
+    assert_spread_returns_after_a_link_failure(60_000);
+}
+
 #[test]
 fn backups_that_reach_only_the_managers_do_not_remove_the_working_primary() {
     for server_count in [4, 5, 12] {
