@@ -11,7 +11,7 @@ use anyhow::ensure;
 use common::{TIMEOUT, TestCluster, execute_on_primary, wait_until};
 use rushkv_replication::{ReplicationSettings, discard_incomplete_replicas, read_store};
 use rushkv_runtime::{EngineSettings, FileDisk, RocksEngine, remove_lost_tables};
-use rushkv_types::storage::{Engine, REPLICA_PREFIX_BYTES, Scan, Storage, StorageError};
+use rushkv_types::storage::{Engine, REPLICA_PREFIX_BYTES, Scan, Storage, StorageError, WriteBatch};
 use rushkv_types::{EntryId, PartitionId, Random, StoreInfo};
 
 const SERVERS: [&str; 3] = ["server-0", "server-1", "server-2"];
@@ -138,6 +138,26 @@ fn known_issue_salvage_needs_the_table_with_the_latest_catalog() {
     let results = check_each_table(&cluster.get_node(SERVERS[0]).data_dir);
     drop(cluster);
     assert!(results.iter().all(|(kept_count, _)| *kept_count > 0), "one table costs all replicas");
+}
+
+#[test]
+fn table_that_becomes_readable_during_a_salvage_still_counts_as_lost() {
+    let directory = tempfile::tempdir().unwrap();
+    let (engine_path, saved_path) = (directory.path().join("engine"), directory.path().join("table"));
+    let mut batch = WriteBatch::default();
+    batch.push_operation(&[b"\0key"], Some(b"value"));
+    RocksEngine::open(&engine_path, ENGINE_SETTINGS).unwrap().write_batch(&batch).unwrap();
+    let mut paths = fs::read_dir(&engine_path).unwrap().map(|entry| entry.unwrap().path());
+    let table_path = paths.find(|path| path.extension() == Some("sst".as_ref())).unwrap();
+    fs::rename(&table_path, &saved_path).unwrap();
+    let mut result = None;
+    remove_lost_tables(&engine_path, ENGINE_SETTINGS, |engine, lost_tables| {
+        fs::rename(&saved_path, &table_path).unwrap();
+        result = Some((engine.get_value(b"\0key")?, lost_tables.may_hold_latest_value(b"\0key")?));
+        Ok(())
+    })
+    .unwrap();
+    assert_eq!(result, Some((None, true)));
 }
 
 #[test]

@@ -18,7 +18,7 @@ use super::{EngineSettings, RocksEngine, build_options, convert_error, convert_i
 const COPY_DIRECTORY_NAME: &str = "salvage";
 
 struct DamagedDatabase {
-    /// Is read-only, and still lists the lost tables.
+    /// Is read-only, and still lists the lost tables. Its directory lacks them, because a read error can be intermittent.
     database: DB,
     lost_tables: Vec<LiveFile>,
 }
@@ -57,15 +57,16 @@ pub fn remove_lost_tables(
     let mut options = build_options(settings);
     // RocksDB then reports a lost table only when a read needs it.
     options.set_paranoid_checks(false);
-    let database = DB::open_for_read_only(&options, path, false).map_err(convert_error)?;
-    let damaged = DamagedDatabase { lost_tables: list_lost_tables(&database)?, database };
-    if damaged.lost_tables.is_empty() {
+    let open_read_only = |path: &Path| DB::open_for_read_only(&options, path, false).map_err(convert_error);
+    let lost_tables = list_lost_tables(&open_read_only(path)?)?;
+    if lost_tables.is_empty() {
         return Ok(());
     }
     let replace_database = || {
-        copy_database(path, &copy_path, &damaged.lost_tables).map_err(convert_io_error)?;
+        copy_database(path, &copy_path, &lost_tables).map_err(convert_io_error)?;
         // This starts a new `MANIFEST`, which has no torn record at its end.
         drop(DB::open(&options, &copy_path).map_err(convert_error)?);
+        let damaged = DamagedDatabase { database: open_read_only(&copy_path)?, lost_tables };
         append_table_removals(&copy_path, &damaged.lost_tables).map_err(convert_io_error)?;
         discard_keys(&RocksEngine::open_with_threads(&copy_path, settings, 0)?, &damaged)?;
         move_database(&copy_path, path).map_err(convert_io_error)
