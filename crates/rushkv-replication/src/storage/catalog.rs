@@ -9,12 +9,9 @@ use serde_bytes::ByteBuf;
 
 /// The version of the catalog, of the log records and of the engine's key layout. It is the first byte of every
 /// catalog value.
-const FORMAT_VERSION: u8 = 3;
-/// Version 2 lacks only the records of log replicas.
+const FORMAT_VERSION: u8 = 4;
+/// Version 3 lacks [`ReplicaRecord::Incomplete`], and version 2 also the records of log replicas.
 const MIN_FORMAT_VERSION: u8 = 2;
-
-/// It needs no new version: releases up to 0.2.0 ignore it, and their records without it keep their meaning.
-const INCOMPLETE_SUFFIX: u8 = 0xff;
 
 /// Prefixes the replica records. It sorts before [`STORE_KEY`].
 pub(crate) const REPLICA_KEY_PREFIX: &[u8] = b"\0r";
@@ -41,7 +38,8 @@ pub(crate) struct LogStart {
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum ReplicaRecord {
-    /// The replica's keys are part of a snapshot. Recovery deletes them unless the log installs them.
+    /// The replica's keys are a snapshot. Recovery deletes them unless the log installs them. From format version 4 on, all
+    /// pieces of the snapshot are durable.
     Staging,
     Installed {
         partition: PartitionId,
@@ -58,6 +56,8 @@ pub(crate) enum ReplicaRecord {
         recovery_epoch: Epoch,
         tail: Vec<(Epoch, ByteBuf)>,
     },
+    /// The replica's keys are some pieces of a snapshot. Recovery deletes them.
+    Incomplete,
 }
 
 pub(crate) fn build_replica_key(replica: ReplicaId) -> Vec<u8> {
@@ -77,16 +77,9 @@ pub(crate) fn encode_record<T: Serialize>(record: &T) -> Vec<u8> {
     bytes
 }
 
-/// Encodes [`ReplicaRecord::Staging`]. Until the engine has every piece of the snapshot, [`INCOMPLETE_SUFFIX`] follows it.
+/// Encodes the record of an incoming snapshot. `is_complete` means that the engine has all its pieces.
 pub(crate) fn encode_staging_record(is_complete: bool) -> Vec<u8> {
-    let mut bytes = encode_record(&ReplicaRecord::Staging);
-    bytes.extend((!is_complete).then_some(INCOMPLETE_SUFFIX));
-    bytes
-}
-
-/// Returns the argument of the [`encode_staging_record`] that has returned `bytes`.
-pub(crate) fn is_staging_complete(bytes: &[u8]) -> bool {
-    bytes.last() != Some(&INCOMPLETE_SUFFIX)
+    encode_record(&if is_complete { ReplicaRecord::Staging } else { ReplicaRecord::Incomplete })
 }
 
 pub(crate) fn decode_record<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> StorageResult<T> {

@@ -9,7 +9,7 @@ use rushkv_types::{ClusterId, EntryId, Epoch, PartitionId, ReplicaId, StoreId, V
 
 use crate::storage::catalog::{
     LogStart, REPLICA_KEY_PREFIX, ReplicaRecord, STORE_KEY, StoreRecord, UNKNOWN_INCARNATION, decode_record,
-    is_staging_complete, parse_replica_key,
+    parse_replica_key,
 };
 use crate::storage::entries::{EntryLog, EntryRange, MAX_VERSION};
 use crate::storage::shared_log::LogRecord;
@@ -72,8 +72,9 @@ impl RecoveredStore {
         match decode_record(value)? {
             ReplicaRecord::Staging => {
                 self.retired.push(id);
-                self.complete_snapshots.extend(is_staging_complete(value).then_some(id));
+                self.complete_snapshots.insert(id);
             }
+            ReplicaRecord::Incomplete => self.retired.push(id),
             ReplicaRecord::Installed { partition, applied, recovery_epoch, tail } => {
                 let replica =
                     RecoveredReplica::new(id, applied, recovery_epoch).append_entries(tail.into_iter());
