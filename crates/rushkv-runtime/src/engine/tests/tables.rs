@@ -140,6 +140,34 @@ fn the_space_of_overwritten_values_returns_after_a_restart() {
     assert!(byte_count < 256 << 10, "the tables still have {byte_count} bytes");
 }
 
+#[test]
+#[should_panic(expected = "the overwritten values remain")]
+fn known_issue_scattered_overwrites_keep_the_space_of_large_values() {
+    let directory = tempfile::tempdir().unwrap();
+    let engine = open_engine(directory.path()).unwrap();
+    let (mut batch, mut overwrites, mut random) =
+        (WriteBatch::default(), WriteBatch::default(), Random::new(1));
+    for index in 0..128_u8 {
+        // The odd keys keep their values, and separate the even ones by more than `LARGE_VALUE_BYTES`.
+        let value_bytes = match index {
+            100 | 102 | 104 => 8 << 20,
+            _ if index % 2 == 1 => 160 << 10,
+            _ => 8,
+        };
+        let value: Vec<_> = (0..value_bytes / 8).flat_map(|_| random.draw_u64().to_le_bytes()).collect();
+        batch.push_operation(&[&build_key(1, &[index])], Some(&value));
+        if index % 2 == 0 {
+            overwrites.push_operation(&[&build_key(1, &[index])], Some(b"x"));
+        }
+    }
+    engine.write_batch(&batch).unwrap();
+    run_compactions(&engine);
+    engine.write_batch(&overwrites).unwrap();
+    // The live values have 10 MiB.
+    let byte_count = run_compactions(&engine);
+    assert!(byte_count < 16 << 20, "the overwritten values remain: the tables have {byte_count} bytes");
+}
+
 /// Returns how many probes the deletion of 400 values of 128 KiB attempts, if writers are held from `held_from_probe` on.
 fn count_probes(name_bytes: usize, held_from_probe: usize) -> usize {
     let directory = tempfile::tempdir().unwrap();
