@@ -1,5 +1,6 @@
 """Workloads that take a server above a small `--memory`."""
 
+import contextlib
 import os
 import unittest
 from concurrent.futures import ThreadPoolExecutor
@@ -53,19 +54,23 @@ class MemoryTest(unittest.TestCase):
             self.execute_command("MSET", *[part for index in range(4) for part in (f"{{t}}{index}", value)])
         self.assert_memory_limit(cluster.servers)
 
-    @known_issue("exceeds --memory")
+    @known_issue("exceeds --memory|UNCERTAIN|TIMEDOUT|TRYAGAIN")
     def test_concurrent_restores_stay_within_the_limit(self) -> None:
         cluster = self.start_cluster(3, 32)
         for start in range(0, 600_000, 50_000):
             self.execute_command("SADD", "source", *range(start, start + 50_000))
         payload = self.execute_command("DUMP", "source")
+
+        def restore_key(key: int) -> Any:
+            # Retries would sustain the overload on a slow machine, so that no attempt succeeds.
+            with contextlib.closing(Connection(self.proxy_address)) as connection:
+                return connection.execute_command("RESTORE", key, 0, payload, "REPLACE")
+
         with ThreadPoolExecutor(24) as executor:
-            list(
-                executor.map(
-                    lambda key: self.execute_command("RESTORE", key, 0, payload, "REPLACE"), range(24)
-                )
-            )
+            errors = set(executor.map(restore_key, range(24))) - {b"OK"}
+        print(f"the errors of RESTORE are {errors}")
         self.assert_memory_limit(cluster.servers)
+        self.assertFalse(errors, f"RESTORE failed with {errors}")
 
     @known_issue("exceeds --memory")
     def test_repairs_after_the_loss_of_two_servers_stay_within_the_limit(self) -> None:
