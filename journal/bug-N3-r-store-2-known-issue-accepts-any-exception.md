@@ -10,3 +10,6 @@
 Errors of the setup now fail the run, so the harness repeats `admin status` until a manager leads, and the tests of stock clients repeat their idempotent requests.
 
 **Test.** `tests/known_issues/test_known_issue.py`.
+
+**Review** by a second model (N4-r-store-1). The changed tests are at least as strict. They ran on one or two shared cores, and one failed there: the retries of 24 concurrent `RESTORE` commands
+kept the cluster overloaded for 90 s. The README lists those timeouts, so that test now sends each command once, checks the memory as before, and then also requires that none failed.

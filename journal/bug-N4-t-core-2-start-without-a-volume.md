@@ -9,3 +9,5 @@
 **Test.** `start_without_the_engine_or_the_log_destroys_neither`.
 
 **Cost.** A server that has really lost one of the two directories needs two restarts and a full copy. While a partition lacks two other working members, it waits until an operator empties its data directory.
+
+**Review** by a second model. A server was killed before each of the 56 syncs, renames and deletions of a first start, and each of the 81 of a start that empties a released store. No restart reported damage.

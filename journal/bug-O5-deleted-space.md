@@ -14,7 +14,7 @@ The search now also runs among the keys that a write sets. It ends after 32 read
 
 - **Test:** `the_space_of_large_values_returns_when_they_are_overwritten_with_many_small_ones`.
 - **Cost:** a checkpoint reads the large values that it replaces, unless writers wait. The time was not measured.
-- **Open:** scattered keys are still sampled.
+- **Open:** scattered keys are still sampled (`known_issue_scattered_overwrites_keep_the_space_of_large_values`).
 
 ## Restarts
 
