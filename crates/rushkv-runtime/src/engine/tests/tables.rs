@@ -145,27 +145,24 @@ fn the_space_of_overwritten_values_returns_after_a_restart() {
 fn known_issue_scattered_overwrites_keep_the_space_of_large_values() {
     let directory = tempfile::tempdir().unwrap();
     let engine = open_engine(directory.path()).unwrap();
+    write_mixed_values(&engine);
     let (mut batch, mut overwrites, mut random) =
-        (WriteBatch::default(), WriteBatch::default(), Random::new(1));
-    for index in 0..128_u8 {
-        // The odd keys keep their values, and separate the even ones by more than `LARGE_VALUE_BYTES`.
-        let value_bytes = match index {
-            100 | 102 | 104 => 8 << 20,
-            _ if index % 2 == 1 => 160 << 10,
-            _ => 8,
-        };
-        let value: Vec<_> = (0..value_bytes / 8).flat_map(|_| random.draw_u64().to_le_bytes()).collect();
-        batch.push_operation(&[&build_key(1, &[index])], Some(&value));
-        if index % 2 == 0 {
-            overwrites.push_operation(&[&build_key(1, &[index])], Some(b"x"));
-        }
+        (WriteBatch::default(), WriteBatch::default(), Random::new(2));
+    // Live values of 160 KiB separate the first overwritten keys, which exhausts `MAX_OVERWRITE_MISS_COUNT`.
+    for index in 0..40 {
+        let value: Vec<_> = (0..20 << 10).flat_map(|_| random.draw_u64().to_le_bytes()).collect();
+        batch.push_operation(&[&build_key(0, &[index, 0])], Some(b"old"));
+        batch.push_operation(&[&build_key(0, &[index, 1])], Some(&value));
+        overwrites.push_operation(&[&build_key(0, &[index, 0])], Some(b"new"));
     }
     engine.write_batch(&batch).unwrap();
     run_compactions(&engine);
+    build_small_overwrites()
+        .iter_operations()
+        .for_each(|(key, value)| overwrites.push_operation(&[key], value));
     engine.write_batch(&overwrites).unwrap();
-    // The live values have 10 MiB.
-    let byte_count = run_compactions(&engine);
-    assert!(byte_count < 16 << 20, "the overwritten values remain: the tables have {byte_count} bytes");
+    let garbage_bytes = run_compactions(&engine) - 40 * (160 << 10);
+    assert!(garbage_bytes < 512 << 10, "the overwritten values remain: {garbage_bytes} bytes");
 }
 
 /// Returns how many probes the deletion of 400 values of 128 KiB attempts, if writers are held from `held_from_probe` on.
