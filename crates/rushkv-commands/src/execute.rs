@@ -329,7 +329,10 @@ impl<'a> Execution<'a> {
             }
         }
         if !is_unchanged {
-            self.mutations.clear();
+            // The reply reveals the expiry of a watched key, so its deletion is logged, as for a read.
+            if is_missing && !self.mutations.is_empty() {
+                return Err(Abort::Miss);
+            }
             self.reply.write_null_array();
             return Ok(());
         }

@@ -133,6 +133,22 @@ fn watch_fails_when_the_key_expires() {
 }
 
 #[test]
+fn expiry_that_fails_a_watch_survives_a_slower_clock() {
+    for line in ["SET j 1", "PING"] {
+        for is_cold in [false, true] {
+            let mut partition = Partition::default();
+            partition.run_lines(&["SET k v PX 5", "HSET h f v", "PEXPIRE h 5"], &[]);
+            let watches = ["k", "absent", "h"].map(|key| watch_key(&mut partition, key));
+            (partition.now, partition.is_cold) = (5, is_cold);
+            assert_eq!(partition.run_lines(&[line], &watches), "*-1");
+            // The time of a successor is only bounded by partition time.
+            partition.now = partition.partition_time;
+            partition.check_script(&[("EXISTS k h j", ":0")]);
+        }
+    }
+}
+
+#[test]
 fn envelope_applies_a_write_once() {
     let mut partition = Partition::default();
     partition.is_cold = true;
