@@ -109,6 +109,10 @@ fn describe_error(lua: &Lua, budget: &Budget, error: Value) -> mlua::Result<(Val
     while let Some(mlua::Error::CallbackError { cause: inner_cause, .. }) = cause {
         cause = Some(inner_cause);
     }
+    // mlua holds each string or table that a native function receives on a stack of 8,000 slots.
+    if matches!(cause, Some(mlua::Error::StackError)) && !budget.may_lack_stack_memory(lua) {
+        return Err(budget.refuse_script("too many strings or tables in one call"));
+    }
     if matches!(cause, Some(mlua::Error::MemoryError(_) | mlua::Error::StackError))
         || error.as_string().is_some_and(|message| {
             *message == MEMORY_ERROR

@@ -178,7 +178,7 @@ fn unpack_returns_as_many_values_as_in_redis() {
 }
 
 #[test]
-#[should_panic(expected = "exceeds the memory limit")]
+#[should_panic(expected = "too many strings or tables in one call; the script had no effect")]
 fn known_issue_call_with_7_999_strings_is_refused() {
     let source = "local items = {} for i = 1, 7999 do items[i] = 'v' end return redis.call('RPUSH', KEYS[1], unpack(items))";
     assert_eq!(run_script(&mut Partition::default(), source), ":7999");
