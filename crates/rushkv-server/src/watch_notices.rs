@@ -3,11 +3,12 @@
 //! Libraries such as ioredis and redis-rs send `MULTI` on another connection than `WATCH` if they reconnect or learn of a new primary in between.
 //! That transaction equals one without a watch. So a server sends a *notice* of each open watch of these libraries to the
 //! members of its partition, and withdraws it when the watch ends. If its connection ends first, the notice stays, and the server
-//! stores it too. While a slot has a notice, each connection of these libraries has one write transaction refused.
+//! stores it too. While a slot has a notice, each connection of the same library has one write transaction refused.
 //! That includes a transaction with watches, which may be only those that followed the loss.
 //!
 //! The end of a connection can arrive after its replacement. So the server also applies the notice of its own open watch to the newer
-//! connections of the same library, as long as the watching one sends nothing.
+//! connections with a matching [`ClientFingerprint`], as long as the watching one sends nothing. After a loss only the library
+//! counts, because a credentials provider can change the user at a reconnect, and an application can generate a new client name.
 //!
 //! A notice precedes the confirmation of its `WATCH` on the same lane, and is repeated in case it was lost.
 
@@ -19,7 +20,7 @@ use std::ops::ControlFlow::{self, Break, Continue};
 
 use rushkv_types::driver::{ConnectionId, FrameLane, Host};
 use rushkv_types::frame::{FrameKind, encode_frame, take_value};
-use rushkv_types::{ClusterId, Duration, Instant, PartitionId, Random, Slot};
+use rushkv_types::{ClientFingerprint, ClusterId, Duration, Instant, PartitionId, Random, Slot};
 use serde::{Deserialize, Serialize};
 
 use crate::Server;
@@ -41,7 +42,7 @@ const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(2);
 /// Further notices are dropped. It is the default limit of connections of eight servers.
 const MAX_NOTICE_COUNT: usize = 1 << 18;
 
-/// The body of a [`FrameKind::WatchNotice`] frame.
+/// The body of a [`FrameKind::WatchNotice`] frame. A [`ClientFingerprint`] follows it, except from earlier builds.
 #[derive(Serialize, Deserialize)]
 struct Message {
     cluster: Option<ClusterId>,
@@ -56,12 +57,14 @@ struct OpenWatch {
     id: u64,
     partition: PartitionId,
     started_at: Instant,
+    client: ClientFingerprint,
 }
 
 struct Notice {
     expires_at: Instant,
     /// A connection that was ready before this time cannot have replaced the watching one.
     min_connected_at: Instant,
+    library: ClientFingerprint,
     refused_connections: BTreeSet<ConnectionId>,
     /// The connection of this server on which the watch is still open.
     watching_connection: Option<ConnectionId>,
@@ -102,24 +105,25 @@ impl WatchNotices {
         self.notices.remove(&key);
     }
 
-    fn store_notice(&mut self, key: (Slot, u64), min_connected_at: Instant, now: Instant) {
+    fn store_notice(
+        &mut self,
+        key: (Slot, u64),
+        client: ClientFingerprint,
+        min_connected_at: Instant,
+        now: Instant,
+    ) {
         let expires_at = now + NOTICE_LIFETIME;
         if let Some(notice) = self.notices.get_mut(&key) {
             (notice.expires_at, notice.watching_connection) = (expires_at, None);
         } else if self.notices.len() < MAX_NOTICE_COUNT {
             let (refused_connections, watching_connection) = Default::default();
+            let library = client.extract_library();
             self.notices.insert(
                 key,
-                Notice { expires_at, min_connected_at, refused_connections, watching_connection },
+                Notice { expires_at, min_connected_at, library, refused_connections, watching_connection },
             );
         }
     }
-}
-
-/// Returns whether the client of `connection` may have abandoned `watching_connection`, whose end has not arrived.
-fn may_replace_connection(connection: &Connection, watching_connection: &Connection) -> bool {
-    let (new, old) = (&connection.description, &watching_connection.description);
-    new.connected_at >= old.last_input_at && new.library_name == old.library_name
 }
 
 /// Returns whether `library_name` names a library, other than one that is known to fail a transaction whose connection has ended.
@@ -132,6 +136,14 @@ fn can_lose_watches(connection: &Connection) -> bool {
 }
 
 impl Server {
+    fn compute_fingerprint(&self, connection: &Connection) -> ClientFingerprint {
+        let mut client = ClientFingerprint::default();
+        client.set_library_name(connection.description.library_name.as_bytes());
+        client.set_user_name(self.get_user_name(connection.identity).as_bytes());
+        client.set_client_name(connection.description.name.as_bytes());
+        client
+    }
+
     /// Announces a `WATCH` of the connection `id`, if its library can lose it.
     pub(crate) fn announce_watch(
         &mut self,
@@ -140,16 +152,16 @@ impl Server {
         partition: PartitionId,
         slot: Slot,
     ) {
-        if !self.clients.get_connection(id).is_some_and(can_lose_watches) {
-            return;
-        }
+        let connection = self.clients.get_connection(id).filter(|connection| can_lose_watches(connection));
+        let Some(client) = connection.map(|connection| self.compute_fingerprint(connection)) else { return };
         let WatchNotices { open_watches, random, .. } = &mut self.watch_notices;
         if let Entry::Vacant(entry) = open_watches.entry((id, slot)) {
-            let watch = *entry.insert(OpenWatch { id: random.draw_u64(), partition, started_at: self.now });
+            let watch =
+                *entry.insert(OpenWatch { id: random.draw_u64(), partition, started_at: self.now, client });
             self.send_watch_notice(host, slot, watch, true);
         }
         let watch = self.watch_notices.open_watches[&(id, slot)];
-        self.watch_notices.store_notice((slot, watch.id), watch.started_at, self.now);
+        self.watch_notices.store_notice((slot, watch.id), watch.client, watch.started_at, self.now);
         if let Some(notice) = self.watch_notices.notices.get_mut(&(slot, watch.id)) {
             notice.watching_connection = Some(id);
         }
@@ -158,7 +170,8 @@ impl Server {
     /// Sends a notice, or its withdrawal, to the other members and targets of the partition of `watch`.
     fn send_watch_notice(&self, host: &mut dyn Host, slot: Slot, watch: OpenWatch, is_open: bool) {
         let message = Message { cluster: self.replicator.get_cluster(), slot, watch_id: watch.id, is_open };
-        self.send_frame_to_members(host, watch.partition, &encode_frame(FrameKind::WatchNotice, &message));
+        let frame = encode_frame(FrameKind::WatchNotice, &(message, watch.client));
+        self.send_frame_to_members(host, watch.partition, &frame);
     }
 
     /// Sends `frame` to the other members and targets of `partition`.
@@ -177,7 +190,8 @@ impl Server {
         match take_value(&mut body) {
             Ok(Message { cluster, .. }) if cluster != self.replicator.get_cluster() => {}
             Ok(Message { slot, watch_id, is_open: true, .. }) => {
-                self.watch_notices.store_notice((slot, watch_id), Instant::ZERO, self.now)
+                let client = take_value(&mut body).unwrap_or_default();
+                self.watch_notices.store_notice((slot, watch_id), client, Instant::ZERO, self.now)
             }
             Ok(Message { slot, watch_id, .. }) => self.watch_notices.remove_notice((slot, watch_id)),
             Err(_) => host.count_event("server_invalid_frame"),
@@ -229,7 +243,12 @@ impl Server {
         let watches = self.watch_notices.open_watches.extract_if((id, 0)..=(id, Slot::MAX), |_, _| true);
         for ((_, slot), watch) in watches.collect::<Vec<_>>() {
             match is_lost {
-                true => self.watch_notices.store_notice((slot, watch.id), watch.started_at, self.now),
+                true => self.watch_notices.store_notice(
+                    (slot, watch.id),
+                    watch.client,
+                    watch.started_at,
+                    self.now,
+                ),
                 false => {
                     self.watch_notices.remove_notice((slot, watch.id));
                     self.send_watch_notice(host, slot, watch, false);
@@ -255,13 +274,19 @@ impl Server {
             return Continue(());
         };
         let (has_watches, mut is_refused) = (!request.watches.is_empty(), false);
-        for (_, notice) in self.watch_notices.notices.range_mut((slot, 0)..=(slot, u64::MAX)) {
+        let client = self.compute_fingerprint(connection);
+        let WatchNotices { notices, open_watches, .. } = &mut self.watch_notices;
+        let may_replace_connection = |(id, old): (ConnectionId, &Connection)| {
+            connection.description.connected_at >= old.description.last_input_at
+                && open_watches.get(&(id, slot)).is_none_or(|watch| watch.client.matches_client(client))
+        };
+        for (_, notice) in notices.range_mut((slot, 0)..=(slot, u64::MAX)) {
             let watching_connection =
-                notice.watching_connection.and_then(|id| self.clients.get_connection(id));
+                notice.watching_connection.and_then(|id| Some((id, self.clients.get_connection(id)?)));
             if self.now < notice.expires_at
+                && notice.library.matches_client(client)
                 && notice.watching_connection != Some(origin.connection)
-                && watching_connection
-                    .is_none_or(|old| !has_watches && may_replace_connection(connection, old))
+                && watching_connection.is_none_or(|old| !has_watches && may_replace_connection(old))
                 && connection.description.connected_at + HANDSHAKE_TIMEOUT >= notice.min_connected_at
                 && !notice.refused_connections.contains(&origin.connection)
             {

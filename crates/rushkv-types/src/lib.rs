@@ -1,5 +1,6 @@
 //! Identifiers, time, the cluster map, manager messages and the driver interface.
 
+mod client_fingerprint;
 pub mod control;
 pub mod driver;
 pub mod frame;
@@ -14,6 +15,7 @@ pub mod survey;
 mod time;
 mod turn_share;
 
+pub use client_fingerprint::ClientFingerprint;
 pub use ids::{Address, ClusterId, EntryId, Epoch, Member, PartitionId, ReplicaId, StoreId, Version};
 pub use map::{ClusterMap, Configuration, MapDelta, REPLICA_COUNT, StoreInfo, StoreRecord, StoreState};
 pub use prefetch::prefetch_value;

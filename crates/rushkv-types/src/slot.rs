@@ -25,7 +25,7 @@ static CRC16_TABLES: [[u16; 256]; 4] = {
 
 /// Takes four bytes per step, whose table lookups do not depend on each other.
 #[inline]
-fn compute_crc16(bytes: &[u8]) -> u16 {
+pub(crate) fn compute_crc16(bytes: &[u8]) -> u16 {
     let look_up = |zero_count: usize, byte: u8| CRC16_TABLES[zero_count][usize::from(byte)];
     let (words, rest) = bytes.as_chunks();
     let checksum = words.iter().fold(0_u16, |checksum, &[first, second, third, fourth]| {

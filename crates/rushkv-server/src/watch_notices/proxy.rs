@@ -9,7 +9,7 @@ use rushkv_commands::SYNTAX_ERROR;
 use rushkv_replication::Route;
 use rushkv_resp::{Protocol, ReplyWriter};
 use rushkv_types::driver::{ConnectionId, Host};
-use rushkv_types::{PartitionId, Slot, Version, get_slot_range};
+use rushkv_types::{ClientFingerprint, PartitionId, Slot, Version, get_slot_range};
 
 use super::{MAX_NOTICE_COUNT, NOTICE_LIFETIME, OpenWatch};
 use crate::Server;
@@ -17,8 +17,9 @@ use crate::local::{CommandResult, parse_integer_argument};
 use crate::request::Origin;
 
 impl Server {
-    /// Executes `WATCHES [OPEN|CLOSE|LOSE slot id]`. Without arguments, the reply lists the slots of `partition` that have a notice,
+    /// Executes `WATCHES [OPEN|CLOSE|LOSE slot id] [fingerprint]`. Without an action, the reply lists the slots of `partition` that have a notice,
     /// and then a pair for each slot with open watches: the slot, and the age of its oldest unexpired watch in microseconds.
+    /// It omits those that do not match the fingerprint.
     pub(crate) fn execute_watches_command(
         &mut self,
         host: &mut dyn Host,
@@ -40,14 +41,24 @@ impl Server {
         }
         let mut reply = Vec::new();
         let mut writer = ReplyWriter::new(&mut reply, Protocol::Resp2);
+        let (arguments, client) = match arguments {
+            [rest @ .., value] if matches!(rest.len(), 0 | 3) => {
+                (rest, ClientFingerprint::decode_integer(parse_integer_argument(value)?))
+            }
+            _ => (arguments, ClientFingerprint::default()),
+        };
         match *arguments {
             [] => {
                 let keys = (slots.start, 0)..(slots.end, 0);
                 let notices = self.watch_notices.notices.range(keys.clone());
                 let watches = self.watch_notices.proxy_watches.range(keys);
+                let watches =
+                    watches.filter(|(_, (_, watch))| watch.client.extract_library().matches_client(client));
                 let lost_slots: BTreeSet<_> = notices
                     .filter(|(_, notice)| {
-                        self.now < notice.expires_at && notice.watching_connection.is_none()
+                        self.now < notice.expires_at
+                            && notice.watching_connection.is_none()
+                            && notice.library.matches_client(client)
                     })
                     .map(|(key, _)| key.0)
                     .chain(
@@ -57,7 +68,7 @@ impl Server {
                 let mut max_ages = BTreeMap::new();
                 for (&(slot, _), (_, watch)) in watches {
                     let age = self.now - watch.started_at;
-                    if age < NOTICE_LIFETIME {
+                    if age < NOTICE_LIFETIME && watch.client.matches_client(client) {
                         let max_age = max_ages.entry(slot).or_insert(age);
                         *max_age = age.max(*max_age);
                     }
@@ -74,8 +85,8 @@ impl Server {
                 let slot =
                     Slot::try_from(parse_integer_argument(slot)?).ok().filter(|slot| slots.contains(slot));
                 let slot = slot.ok_or_else(|| format!("ERR the slot is not in partition {partition}"))?;
-                let watch =
-                    OpenWatch { id: parse_integer_argument(id)? as u64, partition, started_at: self.now };
+                let id = parse_integer_argument(id)? as u64;
+                let watch = OpenWatch { id, partition, started_at: self.now, client };
                 self.update_proxy_watch(host, origin.connection, action, slot, watch)?;
                 writer.write_ok();
             }
@@ -106,7 +117,7 @@ impl Server {
             }
             b"lose" => {
                 state.proxy_watches.remove(&key);
-                state.store_notice(key, self.now, self.now);
+                state.store_notice(key, watch.client, self.now, self.now);
                 self.send_watch_notice(host, slot, watch, true);
             }
             _ => return Err(SYNTAX_ERROR.into()),
@@ -125,7 +136,7 @@ impl Server {
             let is_open = !self.has_proxy_left(id) && self.promoted_partitions.contains(&watch.partition);
             match is_open {
                 true => self.send_watch_notice(host, key.0, watch, true),
-                false => self.watch_notices.store_notice(key, watch.started_at, self.now),
+                false => self.watch_notices.store_notice(key, watch.client, watch.started_at, self.now),
             }
             is_open
         });

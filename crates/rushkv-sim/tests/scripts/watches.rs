@@ -139,11 +139,11 @@ fn transaction_that_follows_a_new_primary_without_its_watch_is_refused_once() {
                 script.execute_command("SET {s}:a 1");
                 script.wait_until(|script| script.get_primary() != primary);
                 script.run_for(100);
-                let [session, other_session] =
-                    [library_name, "redis-py"].map(|name| open_library_session(script, name));
+                let [session, exempt_session, other_session] =
+                    [library_name, "redis-py", "jedis"].map(|name| open_library_session(script, name));
                 assert_eq!(execute_transaction(script, session), "UNCERTAIN", "{fault:?}");
                 assert_eq!(script.execute_in_session(session, "EXISTS {w}"), "0");
-                for session in [session, other_session] {
+                for session in [session, exempt_session, other_session] {
                     assert_eq!(execute_transaction(script, session), r#"["OK"]"#);
                 }
             },
@@ -197,6 +197,75 @@ fn transaction_that_precedes_the_end_of_its_watching_connection_is_refused() {
     assert_eq!(execute_transaction(&mut script, session), r#"["OK"]"#);
 }
 
+fn open_named_session(script: &mut Script, library_name: &str, client_name: &str) -> ConnectionId {
+    let session = open_library_session(script, library_name);
+    if !client_name.is_empty() {
+        assert_eq!(script.execute_in_session(session, &format!("CLIENT SETNAME {client_name}")), "OK");
+    }
+    session
+}
+
+#[test]
+fn open_watch_affects_only_its_client_name_and_lost_watch_only_its_library() {
+    let mut script = Script::start_cluster(1, |_| {});
+    let watching_session = open_named_session(&mut script, "ioredis(framework)", "first");
+    assert_eq!(script.execute_in_session(watching_session, "WATCH {w}"), "OK");
+    for is_lost in [false, true] {
+        if is_lost {
+            script.simulation.world.close_client_end(watching_session);
+        }
+        for (library_name, client_name, is_refused) in [
+            ("ioredis", "first", true),
+            ("ioredis", "", true),
+            ("ioredis", "second", is_lost),
+            ("jedis", "first", false),
+        ] {
+            let session = open_named_session(&mut script, library_name, client_name);
+            let expected = if is_refused { "UNCERTAIN" } else { r#"["OK"]"# };
+            let reply = execute_transaction(&mut script, session);
+            assert_eq!(reply, expected, "{library_name} {client_name:?}, is_lost is {is_lost}");
+        }
+    }
+}
+
+#[test]
+fn transaction_of_a_newer_connection_succeeds_if_a_silent_watch_ends_within_500_ms() {
+    run_script(|script| {
+        let watching_session = open_library_session(script, "ioredis");
+        assert_eq!(script.execute_in_session(watching_session, "WATCH {w}:other"), "OK");
+        let session = open_library_session(script, "ioredis");
+        script.send_lines(session, "MULTI\nSET {w} 1\nEXEC");
+        script.run_for(400);
+        assert_eq!(script.execute_in_session(watching_session, "UNWATCH"), "OK");
+        assert_eq!([(); 3].map(|()| script.read_session_text(session))[2], r#"["OK"]"#);
+    });
+}
+
+#[test]
+#[should_panic(expected = "the transaction of an unrelated client failed")]
+fn known_issue_idle_watch_fails_a_transaction_of_a_newer_client_with_the_same_names() {
+    let mut script = Script::start_cluster(1, |_| {});
+    let idle_session = open_library_session(&mut script, "ioredis");
+    assert_eq!(script.execute_in_session(idle_session, "WATCH {w}:other"), "OK");
+    let session = open_library_session(&mut script, "ioredis");
+    let reply = execute_transaction(&mut script, session);
+    assert_eq!(reply, r#"["OK"]"#, "the transaction of an unrelated client failed");
+}
+
+#[test]
+#[should_panic(expected = "the transaction ignored its first watch")]
+fn known_issue_second_watch_hides_the_loss_of_the_first_while_its_connection_appears_open() {
+    let mut script = Script::start_cluster(1, |_| {});
+    let abandoned_session = open_library_session(&mut script, "ioredis");
+    assert_eq!(script.execute_in_session(abandoned_session, "WATCH {w}"), "OK");
+    let writer = script.open_session(script.get_primary());
+    assert_eq!(script.execute_in_session(writer, "SET {w} new"), "OK");
+    let session = open_library_session(&mut script, "ioredis");
+    assert_eq!(script.execute_in_session(session, "WATCH {w}:other"), "OK");
+    let reply = execute_transaction(&mut script, session);
+    assert_ne!(reply, r#"["OK"]"#, "the transaction ignored its first watch");
+}
+
 #[test]
 fn second_watch_does_not_hide_the_loss_of_the_first() {
     run_script(|script| {
@@ -228,8 +297,10 @@ fn known_issue_transaction_that_follows_a_restart_of_all_members_loses_its_watch
 fn watch_that_has_ended_causes_no_refusal() {
     for lines in ["UNWATCH", "QUIT", "MULTI\nSET {w} 1\nEXEC"] {
         run_script(|script| {
-            let session = open_library_session(script, "ioredis");
+            let session = open_named_session(script, "ioredis", "first");
             assert_eq!(script.execute_in_session(session, "WATCH {w}:other"), "OK");
+            let unrelated_session = open_named_session(script, "ioredis", "second");
+            assert_eq!(execute_transaction(script, unrelated_session), r#"["OK"]"#);
             let concurrent_session = open_library_session(script, "ioredis");
             script.run_for(10);
             assert_eq!(script.execute_in_session(session, "PING"), "PONG");

@@ -17,7 +17,7 @@ impl Session {
             [_, user, password] => (user, password),
             _ => return Err(SYNTAX_ERROR.into()),
         };
-        self.set_client(self.backends.authenticate_user(user, password).await?);
+        self.set_client(user, self.backends.authenticate_user(user, password).await?);
         self.create_writer().write_ok();
         Ok(())
     }
@@ -34,7 +34,7 @@ impl Session {
         while let [option, values @ ..] = options {
             options = match (&option.to_ascii_lowercase()[..], values) {
                 (b"auth", [user, password, rest @ ..]) => {
-                    client = Some(self.backends.authenticate_user(user, password).await?);
+                    client = Some((user, self.backends.authenticate_user(user, password).await?));
                     rest
                 }
                 (b"setname", [value, rest @ ..]) => {
@@ -50,8 +50,8 @@ impl Session {
             );
         }
         name.map(|name| self.set_name(name)).transpose()?;
-        if let Some(client) = client {
-            self.set_client(client);
+        if let Some((user, client)) = client {
+            self.set_client(user, client);
         }
         self.protocol = protocol;
         let id = self.id;
@@ -95,7 +95,8 @@ impl Session {
         Ok(())
     }
 
-    fn set_client(&mut self, client: Client) {
+    fn set_client(&mut self, user: &[u8], client: Client) {
+        self.watch_guard.fingerprint.set_user_name(user);
         self.backends.record_login(self.id, client.clone());
         self.client = Some(client);
     }
@@ -106,6 +107,7 @@ impl Session {
             return Err("ERR Client names cannot contain spaces, newlines or special characters.".into());
         }
         self.name = name.to_vec();
+        self.watch_guard.fingerprint.set_client_name(name);
         Ok(())
     }
 }

@@ -2,7 +2,8 @@
 //!
 //! The watches of such libraries are registered at the servers, which keep those that end without a withdrawal. A loss precedes the
 //! reconnect, so a new connection reads each partition's losses once, before its first write transaction there.
-//! The end of the former connection may not have arrived, so a watch that is older than the new one and stays open counts as lost.
+//! The end of the former connection may not have arrived, so a watch that is older than the new one and stays open counts as lost,
+//! if its [`ClientFingerprint`] matches.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Mutex, MutexGuard};
@@ -12,7 +13,7 @@ use rushkv_client::Client;
 use rushkv_resp::Reply;
 use rushkv_runtime::generate_random_bytes;
 use rushkv_server::{OPEN_WATCH_TIMEOUT, WATCH_NOTICE_LIFETIME, can_library_lose_watches};
-use rushkv_types::{PartitionId, Slot, get_partition};
+use rushkv_types::{ClientFingerprint, PartitionId, Slot, get_partition};
 
 use super::CommandResult;
 use super::keyspace::Keyspace;
@@ -20,11 +21,20 @@ use super::keyspace::Keyspace;
 /// The first pause between two checks of a watch that may still be withdrawn. It doubles with each check.
 const MIN_CHECK_INTERVAL: Duration = Duration::from_millis(2);
 
-/// The latest loss of each slot in this process. Its report to the server may still be in flight on another thread's connection.
-static LOSS_TIMES: Mutex<BTreeMap<Slot, Instant>> = Mutex::new(BTreeMap::new());
+/// The latest loss of each slot in this process, with its library. Its report to the server may still be in flight on another thread's connection.
+static LOSS_TIMES: Mutex<BTreeMap<Slot, (Instant, ClientFingerprint)>> = Mutex::new(BTreeMap::new());
 
-fn lock_loss_times() -> MutexGuard<'static, BTreeMap<Slot, Instant>> {
+fn lock_loss_times() -> MutexGuard<'static, BTreeMap<Slot, (Instant, ClientFingerprint)>> {
     LOSS_TIMES.lock().expect("no thread panics while it holds the lock")
+}
+
+/// Records a loss in `slot`. Unexpired losses of several libraries match every library.
+fn record_loss(slot: Slot, library: ClientFingerprint) {
+    let mut loss_times = lock_loss_times();
+    let has_other_library = (loss_times.get(&slot))
+        .is_some_and(|(time, other)| *other != library && time.elapsed() < WATCH_NOTICE_LIFETIME);
+    let library = if has_other_library { ClientFingerprint::default() } else { library };
+    loss_times.insert(slot, (Instant::now(), library));
 }
 
 /// The registration of a connection's watches, which are in one slot.
@@ -32,6 +42,7 @@ struct Registration {
     client: Client,
     slot: Slot,
     id: i64,
+    fingerprint: ClientFingerprint,
 }
 
 impl Registration {
@@ -40,13 +51,15 @@ impl Registration {
         &self,
         action: &str,
     ) -> Option<impl Future<Output = CommandResult<Reply<'static>>> + use<>> {
-        let arguments = [action, &self.slot.to_string(), &self.id.to_string()];
+        let fingerprint = self.fingerprint.encode_integer().to_string();
+        let arguments = [action, &self.slot.to_string(), &self.id.to_string(), &fingerprint];
         Some(Keyspace::try_open(&self.client)?.call_watches(self.slot, &arguments.map(str::as_bytes)))
     }
 }
 
 /// The state of one connection. Dropping it reports a registered watch as lost.
 pub struct WatchGuard {
+    pub fingerprint: ClientFingerprint,
     can_lose_watches: bool,
     connected_at: Instant,
     registration: Option<Box<Registration>>,
@@ -58,7 +71,7 @@ pub struct WatchGuard {
 impl Drop for WatchGuard {
     fn drop(&mut self) {
         if let Some(registration) = &self.registration {
-            lock_loss_times().insert(registration.slot, Instant::now());
+            record_loss(registration.slot, registration.fingerprint.extract_library());
             registration.send_action("LOSE");
         }
     }
@@ -68,6 +81,7 @@ impl Default for WatchGuard {
     fn default() -> Self {
         let (can_lose_watches, registration, checked_partitions, suspect_slots) = Default::default();
         Self {
+            fingerprint: ClientFingerprint::default(),
             can_lose_watches,
             connected_at: Instant::now(),
             registration,
@@ -80,6 +94,7 @@ impl Default for WatchGuard {
 impl WatchGuard {
     pub fn set_library_name(&mut self, name: &[u8]) {
         self.can_lose_watches = can_library_lose_watches(&String::from_utf8_lossy(name));
+        self.fingerprint.set_library_name(name);
     }
 
     pub fn is_registered(&self) -> bool {
@@ -92,7 +107,8 @@ impl WatchGuard {
         if self.can_lose_watches {
             let id = i64::from_le_bytes(generate_random_bytes()) & i64::MAX;
             let registration =
-                self.registration.insert(Box::new(Registration { client: client.clone(), slot, id }));
+                Registration { client: client.clone(), slot, id, fingerprint: self.fingerprint };
+            let registration = self.registration.insert(Box::new(registration));
             registration.send_action("OPEN").expect("the caller has opened the keyspace").await?;
         }
         Ok(())
@@ -136,12 +152,12 @@ impl WatchGuard {
             if !self.needs_check(client, slot) {
                 continue;
             }
-            let mut states = fetch_watch_states(&keyspace, slot, self.connected_at).await?;
+            let mut states = fetch_watch_states(&keyspace, slot, self.fingerprint, self.connected_at).await?;
             let (deadline, mut interval) = (Instant::now() + OPEN_WATCH_TIMEOUT, MIN_CHECK_INTERVAL);
             // A new primary lists open watches as lost, until their withdrawal.
             while !has_watches && states.contains_key(&slot) && Instant::now() < deadline {
                 tokio::time::sleep_until(deadline.min(Instant::now() + interval).into()).await;
-                states = fetch_watch_states(&keyspace, slot, self.connected_at).await?;
+                states = fetch_watch_states(&keyspace, slot, self.fingerprint, self.connected_at).await?;
                 interval *= 2;
             }
             if self.checked_partitions.insert(keyspace.locate_slot(slot).0) {
@@ -162,14 +178,16 @@ enum WatchState {
     Lost,
 }
 
-/// Returns the slots in the partition of `slot` with a lost watch, or with an open one from before `connected_at`.
+/// Returns the slots in the partition of `slot` with a lost watch, or with an open one from before `connected_at`, that matches `fingerprint`.
 async fn fetch_watch_states(
     keyspace: &Keyspace<'_>,
     slot: Slot,
+    fingerprint: ClientFingerprint,
     connected_at: Instant,
 ) -> CommandResult<BTreeMap<Slot, WatchState>> {
     let min_age_us = connected_at.elapsed().as_micros() as i64;
-    let (reply, loss_times) = (keyspace.call_watches(slot, &[]).await?, lock_loss_times());
+    let argument = fingerprint.encode_integer().to_string();
+    let (reply, loss_times) = (keyspace.call_watches(slot, &[argument.as_bytes()]).await?, lock_loss_times());
     let items = reply.as_array().unwrap_or_default();
     let open_slots = items.iter().filter_map(|item| match item.as_array()? {
         [slot, age_us] if age_us.as_integer()? >= min_age_us => {
@@ -178,8 +196,10 @@ async fn fetch_watch_states(
         _ => None,
     });
     let listed_slots = items.iter().filter_map(Reply::as_integer).map(|slot| slot as Slot);
-    let local_slots = (loss_times.range(keyspace.locate_slot(slot).1))
-        .filter_map(|(&slot, time)| (time.elapsed() < WATCH_NOTICE_LIFETIME).then_some(slot));
+    let local_slots =
+        (loss_times.range(keyspace.locate_slot(slot).1)).filter_map(|(&slot, (time, library))| {
+            (time.elapsed() < WATCH_NOTICE_LIFETIME && library.matches_client(fingerprint)).then_some(slot)
+        });
     let mut states = BTreeMap::from_iter(open_slots);
     states.extend(listed_slots.chain(local_slots).map(|slot| (slot, WatchState::Lost)));
     Ok(states)

@@ -351,6 +351,7 @@ impl Session {
                 );
                 (self.refuses_writes, self.requests.failed_slots) = (refuses_writes, failed_slots);
                 self.watch_guard = watch_guard;
+                self.watch_guard.fingerprint = self.watch_guard.fingerprint.extract_library();
                 self.create_writer().write_simple("RESET");
             }
             ("auth", _) => self.execute_auth(command.arguments).await?,

@@ -249,16 +249,15 @@ fn client_that_ends_its_input_under_backpressure_takes_no_item() {
 
 /// Starts a cluster whose primary keeps its role during a freeze.
 pub fn start_cluster_without_failover(late_write_timeout_ms: u32) -> TestCluster {
+    TestCluster::start_with_settings(create_settings_without_failover(late_write_timeout_ms))
+}
+
+pub fn create_settings_without_failover(late_write_timeout_ms: u32) -> ClusterSettings {
     let extra_arguments =
         [("min-eviction", 60_000), ("max-eviction", 60_000), ("late-write", late_write_timeout_ms)]
             .map(|(name, value)| format!("--server-option={name}-timeout={value}"))
             .to_vec();
-    TestCluster::start_with_settings(ClusterSettings {
-        server_count: 3,
-        partition_count: 1,
-        extra_arguments,
-        ..ClusterSettings::default()
-    })
+    ClusterSettings { server_count: 3, partition_count: 1, extra_arguments, ..ClusterSettings::default() }
 }
 
 #[test]

@@ -1,7 +1,9 @@
 //! Transactions of libraries that reconnect between `WATCH` and `MULTI`.
 
-use crate::blocking::start_cluster_without_failover;
-use crate::common::{PlainClient, TestCluster};
+use std::process::Command;
+
+use crate::blocking::{create_settings_without_failover, start_cluster_without_failover};
+use crate::common::{BINARY, Cluster, PlainClient, TestCluster, parse_redirect};
 use crate::support::Proxy;
 
 const REFUSAL: &str = "-UNCERTAIN the transaction may have lost a WATCH";
@@ -41,6 +43,7 @@ fn transaction_of_ioredis_fails_after_its_watching_connection_has_ended() {
     client.assert_replies(&[("WATCH other", "OK"), ("UNWATCH", "OK"), ("WATCH n", "OK")]);
     client.stream.shutdown(std::net::Shutdown::Write).unwrap();
     assert_eq!(client.read_reply(), None);
+    assert_transaction_reply(&mut connect_library(&proxy, "jedis"), "{n}2", "[OK]");
     let mut client = connect_library(&proxy, "ioredis");
     client.assert_replies(&[("MULTI", "OK"), ("MSET other 1 n 1", "QUEUED"), ("EXEC", REFUSAL)]);
     client.assert_replies(&[("MGET other n", "[nil nil]")]);
@@ -88,6 +91,7 @@ fn lost_watches_outlast_the_proxy_and_their_primary() {
     drop(proxy);
     let proxy = Proxy::start(&cluster, &[]);
     for (key, _) in &clients {
+        assert_transaction_reply(&mut connect_library(&proxy, "jedis"), key, "[OK]");
         assert_transaction_reply(&mut connect_library(&proxy, "ioredis"), key, REFUSAL);
     }
 }
@@ -101,11 +105,15 @@ fn open_and_finished_watches_cause_no_refusal() {
     let older_clients = proxies.each_ref().map(|proxy| connect_library(proxy, "ioredis"));
     // The proxy cannot order a connect and a watch that are less than one call apart.
     std::thread::sleep(std::time::Duration::from_secs(2));
-    watching_client.assert_replies(&[("WATCH n", "OK")]);
+    watching_client.assert_replies(&[("CLIENT SETNAME first", "OK"), ("WATCH n", "OK")]);
     for mut client in older_clients {
         assert_transaction_reply(&mut client, "n", "[OK]");
     }
-    watching_client.assert_replies(&[("UNWATCH", "OK")]);
+    let connect_second_client = |proxy| {
+        let mut client = connect_library(proxy, "ioredis");
+        client.assert_replies(&[("CLIENT SETNAME second", "OK")]);
+        client
+    };
     for commands in [
         &["UNWATCH"][..],
         &["MULTI", "DISCARD"],
@@ -115,11 +123,45 @@ fn open_and_finished_watches_cause_no_refusal() {
         &["RESET"],
         &["QUIT"],
     ] {
-        connect_library(&proxies[0], "ioredis")
-            .execute_pipeline(&[&["WATCH n", "WATCH {n}2"], commands].concat());
+        connect_second_client(&proxies[0]).execute_pipeline(&[&["WATCH n", "WATCH {n}2"], commands].concat());
         for proxy in &proxies {
-            assert_transaction_reply(&mut connect_library(proxy, "ioredis"), "n", "[OK]");
+            assert_transaction_reply(&mut connect_second_client(proxy), "n", "[OK]");
         }
+    }
+}
+
+#[test]
+fn watch_of_another_user_causes_a_refusal_only_after_its_loss() {
+    let directory = tempfile::tempdir().unwrap();
+    let credentials = directory.path().join("credentials").display().to_string();
+    for arguments in [
+        vec!["create", &credentials, "--plaintext"],
+        vec!["add-user", &credentials, "second", "--role", "read-write"],
+    ] {
+        assert!(Command::new(BINARY).arg("credentials").args(arguments).output().unwrap().status.success());
+    }
+    // A new primary would count the open watch as lost.
+    let mut settings = create_settings_without_failover(60_000);
+    settings.extra_arguments.push(format!("--credentials={credentials}"));
+    let cluster = Cluster::start(BINARY.as_ref(), &directory.path().join("cluster"), settings).unwrap();
+    let proxy = Proxy::start(&cluster, &["--plaintext", "--credentials", &format!("{credentials}/node")]);
+    let connect_user = |address: &str, user: &str| {
+        let password = std::fs::read_to_string(format!("{credentials}/clients/{user}/password")).unwrap();
+        let (mut client, command) =
+            (PlainClient::connect(address), format!("AUTH {user} {}", password.trim()));
+        client.assert_replies(&[(&command, "OK"), ("CLIENT SETINFO LIB-NAME node-redis", "OK")]);
+        client
+    };
+    let server = cluster.list_addresses().remove(0);
+    let reply = connect_user(&server, "default").execute_command("GET a");
+    for (address, key) in [(parse_redirect(&reply).unwrap_or(&server), "a"), (&proxy.address, "b")] {
+        let mut watching_client = connect_user(address, "default");
+        watching_client.assert_replies(&[(&format!("WATCH {key}"), "OK")]);
+        assert_transaction_reply(&mut connect_user(address, "second"), key, "[OK]");
+        assert_transaction_reply(&mut connect_user(address, "default"), key, REFUSAL);
+        watching_client.stream.shutdown(std::net::Shutdown::Write).unwrap();
+        assert_eq!(watching_client.read_reply(), None);
+        assert_transaction_reply(&mut connect_user(address, "second"), key, REFUSAL);
     }
 }
 
