@@ -13,3 +13,4 @@
 - **Fix** of that limit: a cursor with a plan is now a token with about 38 random bits, and the server saves its position. An unknown one gets `UNCERTAIN`, or restarts its slot at a replica port.
 - **Tests:** `cursor_does_not_continue_with_the_plan_of_another_scan_after_two_restarts`, and `only_abandoned_scans_evict_the_token_of_a_paused_scan`, which replaces the test of reassigned tags.
 - **Cost:** up to 32,768 saved tokens per server. A scan fails if 16,384 others are abandoned between two of its pages. A cursor fails at another server's client port, where it used to skip keys.
+- **Review** (another model): the rewritten unit tests are as strict. They require the correct plan for each of 1,000 cursors, and the limits of both tables.

@@ -7,3 +7,4 @@
 - **Cost:** these libraries no longer spread the reads of a hot key, unless the application adds `unordered` to the library name. The two tests of their reads at backups now do so.
 - **Rejected:** a refusal at the backup. The library would repeat the read behind the whole pipeline, where it sees later writes.
 - **Limit:** a client that removes or replaces the library name still gets replicas.
+- **Review** (another model): the two tests keep their assertions. All four strategies of redis-py and all six of GLIDE read correctly without listed replicas, also after a failover.

@@ -10,3 +10,5 @@
 - **Limit:** an unknown cursor can equal a saved token of its slot. By calculation, the chance is about 2 in 10^8 per other recent scan of a slot with 500 keys, and grows with the keys.
 - **Failed attempt:** marking encrypted cursors in bit 46 or 47, the only spare ones that the 0.2.0 proxy passes. A 0.2.0 server answered such a cursor with the end of the partition.
   No stateless encoding works: a permutation that raises no position is the identity.
+- **Review** (another model): `assert_cursors_are_masked` is as strict. It continues the cursor of another user instead of comparing the two. Of 810 scans that alternated between two proxies or four replica ports,
+  most under kills and pauses, none missed a key, and 20 of a restricted user had duplicates. 40,000 abandoned scans added at most 3 MiB to a server.

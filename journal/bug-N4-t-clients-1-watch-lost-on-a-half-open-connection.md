@@ -8,3 +8,5 @@
 - **Cost:** a slow or forgotten watch fails one such transaction of each newer connection, for 60 s. With five clients that watched one key for up to 10 ms, no transaction failed. The median latency of
   those on new connections rose from 3 to 7 ms, and through the proxy from 4 to 14 ms. The proxy's refusal now takes 500 ms instead of 100 ms.
 - **Limit:** if the delayed `EXEC` still arrives on the former connection, it can end the watch. That equals a repetition after a lost reply.
+- **Review** (another model): both changed tests were weaker. They again require that a newer connection succeeds beside a silent watch, now with another client name. The case without names contradicts the fix,
+  and is the expected failure of `bug-N4-t-clients-8-idle-watch-fails-other-clients.md`.

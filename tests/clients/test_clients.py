@@ -24,6 +24,8 @@ import unittest
 from collections.abc import Callable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
 from dataclasses import dataclass, field
+from typing import Any
+from unittest import mock
 
 from dev_cluster import TIMEOUT_SECONDS, DevCluster, Node, fetch_metrics, wait_until
 from known_issue import known_issue
@@ -216,6 +218,25 @@ class StockClientTest(unittest.TestCase):
             [b"%d" % value for value in range(100)],
             "a read missed the preceding write",
         )
+
+    @known_issue("were reordered")
+    def test_redis_py_keeps_the_order_of_a_pipeline_if_another_thread_reloads_the_slot_map(self) -> None:
+        self.cluster.run_admin("balance", "pause")
+        client, primary = self.connect_redis_py(), self.cluster.fetch_primary("numbers")
+        with primary.keep_frozen():
+            self.wait_for_primaries(primary, False)
+        self.cluster.wait_until_healthy()
+        get_node = client.nodes_manager.get_node_from_slot
+
+        def get_node_and_reload_map(*arguments: Any, **options: Any) -> Any:
+            node = get_node(*arguments, **options)
+            client.nodes_manager.initialize()
+            return node
+
+        pipeline = client.pipeline()  # type: ignore[no-untyped-call]
+        with mock.patch.object(client.nodes_manager, "get_node_from_slot", get_node_and_reload_map):
+            lengths = pipeline.rpush("numbers", 1).rpush("numbers", 2).execute(raise_on_error=False)
+        self.assertNotEqual(lengths, [2, 1], "the writes were reordered")
 
     def test_key_count_after_a_reconnect_with_a_slot_map_that_lacks_a_server(self) -> None:
         server = self.cluster.servers[-1]

@@ -1,0 +1,10 @@
+# An idle `WATCH` fails the transactions of newer connections
+
+- **Found by** a tester (a model): without any fault, five of five new ioredis connections got `UNCERTAIN` in that slot.
+- **Cause:** the guard against half-open connections. An idle client and a newer one send the same bytes as one client that reconnects.
+- **Partial fix:** each watch has hashes of its library, user and client name. An open watch affects only connections that match all three, and a lost one only its library. An absent name matches every name.
+- **Tests:** `open_watch_affects_only_its_client_name_and_lost_watch_only_its_library`, `watch_of_another_user_causes_a_refusal_only_after_its_loss`.
+- **Cost:** a client that changes its user or name at a reconnect is unprotected until the end of its former connection arrives. Notices have a further value, which earlier builds ignore.
+  The proxy sends a further argument, which needs the documented upgrade order: servers before proxies.
+- **Rejected,** without an implementation: comparing users and client names after a loss, because a credentials provider can change the user at a reconnect. Comparing IP addresses, because a change of address causes half-open connections.
+- **Open** for clients with equal or absent names. The guard stays, because it prevents a lost update. **Test:** `known_issue_idle_watch_fails_a_transaction_of_a_newer_client_with_the_same_names`.
