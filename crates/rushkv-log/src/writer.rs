@@ -137,6 +137,15 @@ impl Log {
         }
     }
 
+    /// Makes the next [`Self::flush_batch`] submit a batch, even an empty one, if the last one is synced and has records.
+    pub fn request_confirmation(&mut self) {
+        if let WriterState::Idle { confirmation_time } = &mut self.state
+            && *confirmation_time != Instant::NEVER
+        {
+            *confirmation_time = Instant::ZERO;
+        }
+    }
+
     fn can_prepare_segments(&self) -> bool {
         !self.is_out_of_space && !matches!(self.state, WriterState::Failed)
     }

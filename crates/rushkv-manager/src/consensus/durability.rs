@@ -2,6 +2,9 @@
 //!
 //! The state file is a format version byte, the postcard body, and a CRC-32C of both. It is replaced by
 //! rename. The log records have the format of the state file, which [`DurableLog::open`] rewrites in the current one.
+//!
+//! Replay cannot distinguish a damaged last batch from a torn write, so a batch counts only once it is *confirmed*: a
+//! later one is synced. Dropping the last batch then loses no vote or acknowledged entry.
 
 use rushkv_log::{BatchNumber, Log, LogCompletion, LogPosition, replay_log};
 use rushkv_types::driver::{Host, JobLane, JobOutput};
@@ -93,9 +96,9 @@ impl DurableLog {
         self.last_batch
     }
 
-    /// Returns whether `batch` is durable.
-    pub fn is_synced(&self, batch: BatchNumber) -> bool {
-        batch <= self.log.get_synced_batch()
+    /// Returns whether `batch` is durable, and replay would detect its damage. Batch 0 stands for the state file.
+    pub fn is_confirmed(&self, batch: BatchNumber) -> bool {
+        batch == 0 || batch < self.log.get_synced_batch()
     }
 
     /// Returns the size of the records that are not yet durable.
@@ -117,7 +120,7 @@ impl DurableLog {
                 let (position, batch) = self.log.mark_position();
                 Checkpoint::Waiting(Box::new(build_image()), position, batch)
             }
-            Checkpoint::Waiting(image, position, batch) if self.is_synced(batch) => {
+            Checkpoint::Waiting(image, position, batch) if batch <= self.log.get_synced_batch() => {
                 host.submit_job(
                     JobLane::EngineWrite,
                     Box::new(move |storage| {
@@ -129,6 +132,7 @@ impl DurableLog {
             }
             unchanged => unchanged,
         };
+        self.log.request_confirmation();
         self.log.flush_batch(host);
         self.log.get_deadline()
     }

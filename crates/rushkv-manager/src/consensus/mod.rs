@@ -66,7 +66,7 @@ pub struct Consensus {
     raft: Raft,
     log: DurableLog,
     pending_writes: VecDeque<PendingWrite>,
-    /// Messages that wait until their batch is synced.
+    /// Messages that wait until their batch is confirmed.
     held_messages: VecDeque<(BatchNumber, Message)>,
     durable_term: u64,
     /// A restart would still find the log damaged.
@@ -246,7 +246,7 @@ impl Consensus {
         now: Instant,
         effects: &mut Effects,
     ) -> Result<(), String> {
-        while let Some(write) = self.pending_writes.pop_front_if(|write| self.log.is_synced(write.batch)) {
+        while let Some(write) = self.pending_writes.pop_front_if(|write| self.log.is_confirmed(write.batch)) {
             (self.durable_term, self.is_durable_log_damaged) = (write.term, write.is_damaged);
             self.raft.record_sync(write.last_entry);
         }
@@ -274,7 +274,7 @@ impl Consensus {
             }
         }
         while let Some((_, message)) =
-            self.held_messages.pop_front_if(|(batch, _)| self.log.is_synced(*batch))
+            self.held_messages.pop_front_if(|(batch, _)| self.log.is_confirmed(*batch))
         {
             self.send_message(host, message, now);
         }
@@ -332,7 +332,7 @@ impl Consensus {
             return self.raft.step_down(self.raft.get_term(), now);
         }
         let Some(oldest) = self.pending_writes.front_mut() else { return };
-        if self.log.is_synced(oldest.batch)
+        if self.log.is_confirmed(oldest.batch)
             || self.raft.log.get_hard_state().commit_index < oldest.last_entry.index
         {
             return;

@@ -1,5 +1,7 @@
 //! Managers whose disks are replaced or damaged, and the status on which an operator's script relies.
 
+use std::collections::BTreeMap;
+
 use rushkv_manager::admin::{AdminReply, AdminRequest, RebuildOptions};
 use rushkv_types::{Epoch, PartitionId};
 
@@ -24,6 +26,18 @@ fn wait_for_followers(cluster: &mut Cluster) {
     (0..100).find(is_ready).expect("the managers did not become followers");
 }
 
+/// Returns a log segment that differs between `old_files` and `new_files`, and the offset of its last differing byte.
+fn find_last_change(
+    old_files: &BTreeMap<String, Vec<u8>>,
+    new_files: &BTreeMap<String, Vec<u8>>,
+) -> (String, usize) {
+    let find_change = |(name, bytes): (&String, &Vec<u8>)| {
+        let offset = bytes.iter().zip(old_files.get(name)?).rposition(|(new, old)| new != old)?;
+        name.starts_with("log-").then(|| (name.clone(), offset))
+    };
+    new_files.iter().find_map(find_change).unwrap()
+}
+
 /// Commits three epochs, and then stops the managers `indexes` and damages their records of the first one.
 fn damage_logs(cluster: &mut Cluster, indexes: &[usize]) -> Epoch {
     let copy_disks = |cluster: &Cluster| -> Vec<_> {
@@ -35,11 +49,7 @@ fn damage_logs(cluster: &mut Cluster, indexes: &[usize]) -> Epoch {
     advance_epoch(cluster);
     let epoch = advance_epoch(cluster);
     for ((&index, old_files), new_files) in indexes.iter().zip(old_disks).zip(new_disks) {
-        let find_change = |(name, bytes): (&String, &Vec<u8>)| {
-            let offset = bytes.iter().zip(old_files.get(name)?).rposition(|(new, old)| new != old)?;
-            name.starts_with("log-").then(|| (name.clone(), offset))
-        };
-        let (name, offset) = new_files.iter().find_map(find_change).unwrap();
+        let (name, offset) = find_last_change(&old_files, &new_files);
         cluster.managers[index].manager = None;
         cluster.managers[index].disk.0.borrow_mut().get_mut(&name).unwrap()[offset] ^= 1;
     }
@@ -156,6 +166,29 @@ fn damaged_majority_elects_nobody() {
     damaged.into_iter().for_each(|index| cluster.start_manager(index));
     cluster.run_for(5_000);
     assert_eq!(cluster.find_leader(), None);
+}
+
+#[test]
+fn damaged_last_batches_of_a_majority_lose_no_committed_change() {
+    for manager_count in [3, 5] {
+        let mut cluster = Cluster::create(4, manager_count, 3, 4);
+        let leader = cluster.find_leader().unwrap();
+        let indexes: Vec<_> = (0..manager_count).map(|offset| (leader + offset) % manager_count).collect();
+        let (damaged, lagging) = indexes.split_at(manager_count / 2 + 1);
+        lagging.iter().for_each(|&index| cluster.managers[index].is_isolated = true);
+        let old_disks: Vec<_> = damaged.iter().map(|&index| cluster.managers[index].disk.clone()).collect();
+        let epoch = advance_epoch(&mut cluster);
+        cluster.servers.iter_mut().for_each(|server| server.is_stopped = true);
+        for (&index, old_disk) in damaged.iter().zip(old_disks) {
+            let mut files = cluster.managers[index].disk.0.borrow_mut();
+            let (name, offset) = find_last_change(&old_disk.0.borrow(), &files);
+            files.get_mut(&name).unwrap()[offset] ^= 1;
+        }
+        lagging.iter().for_each(|&index| cluster.managers[index].is_isolated = false);
+        indexes.iter().for_each(|&index| cluster.start_manager(index));
+        wait_for_voters(&mut cluster, manager_count);
+        assert_eq!(cluster.get_configuration(PartitionId(0)).epoch, epoch);
+    }
 }
 
 #[test]
