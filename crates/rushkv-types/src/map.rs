@@ -163,6 +163,12 @@ impl ClusterMap {
         matches!(record.state, StoreState::Active | StoreState::Draining).then_some(record.member)
     }
 
+    /// Returns whether fewer than two members of `configuration` still have a store whose log counts in a recovery.
+    pub fn has_lost_members(&self, configuration: &Configuration) -> bool {
+        let members = configuration.iter_members().filter(|member| member.incarnation != 0);
+        members.filter(|member| self.get_current_member(member.store).is_some()).nth(1).is_none()
+    }
+
     /// Returns false if `delta` applies to the map but is not something that a manager can have sent.
     pub fn is_delta_valid(&self, delta: &MapDelta) -> bool {
         if delta.base_revision > self.revision || delta.revision <= self.revision {

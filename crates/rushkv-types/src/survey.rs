@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::control::deserialize_or_default;
 use crate::{Address, ClusterMap, EntryId, Epoch, PartitionId, StoreInfo};
 
 /// Exceeds the number of changes in any lost part of the Raft log. Only a rebuilt map has such a revision.
@@ -39,6 +40,10 @@ pub struct SurveyReport {
     pub map: Option<ClusterMap>,
     /// One element per replica, in partition order.
     pub replicas: Vec<ReplicaSummary>,
+    /// [`ClusterMap::has_lost_members`] held for a partition in the last map of this store, also of an earlier process.
+    /// Earlier releases end the frame before this field.
+    #[serde(deserialize_with = "deserialize_or_default")]
+    pub has_lost_members: bool,
 }
 
 /// The log of one replica.

@@ -112,6 +112,19 @@ impl Evidence {
                  one of them with its data, or add --accept-data-loss, which loses any writes that only they had"
             ));
         }
+        // Without the configuration that names the lost members, the logs of former members would count as the latest.
+        let shows_lost_members = is_map_recent
+            && self.map.partitions.iter().any(|configuration| self.map.has_lost_members(configuration));
+        if let Some(server) = self.reports.values().find(|server| server.report.has_lost_members)
+            && !shows_lost_members
+            && !accept_data_loss
+        {
+            return Err(format!(
+                "in the last map of server {}, a partition had fewer than two remaining members, so its logs may be \
+                 outdated. Add --accept-data-loss, which loses any writes that only removed, emptied or gone servers had",
+                server.report.info.client_address
+            ));
+        }
         Ok(())
     }
 

@@ -1,10 +1,11 @@
-//! Remembers what a start has found wrong with the log, until no configuration relies on that log.
+//! Remembers what a start has found wrong with the log, until no configuration relies on that log. Also remembers
+//! that a partition has lost its members, which a rebuild of the managers without a map could not otherwise detect.
 //!
 //! An empty file keeps each fact across further restarts, which find a valid log.
 
-use rushkv_types::Configuration;
 use rushkv_types::driver::JobLane;
 use rushkv_types::storage::{Disk, StorageResult};
+use rushkv_types::{Configuration, PartitionId};
 
 use crate::jobs::Completion;
 use crate::protocol::context::Context;
@@ -13,13 +14,16 @@ use crate::storage::recovery::RecoveredStore;
 
 const DROPPED_TAIL_MARKER: &str = "dropped-tail";
 const LOST_RECORDS_MARKER: &str = "lost-records";
+const LOST_MEMBERS_MARKER: &str = "lost-members";
 
-/// The reasons why the log may lack entries that an earlier incarnation of this store has acknowledged.
+/// The reasons why the log may lack entries that were acknowledged before this process started.
 pub(crate) struct LogMarkers {
     /// The last batch was invalid. It may have been acknowledged, and damaged afterwards.
     pub has_dropped_tail: bool,
     /// Synced records were lost.
     pub has_lost_records: bool,
+    /// In the latest map, some partition has fewer than two remaining members.
+    pub has_lost_members: bool,
 }
 
 impl LogMarkers {
@@ -39,7 +43,22 @@ impl LogMarkers {
         Ok(Self {
             has_dropped_tail: open_marker(DROPPED_TAIL_MARKER, recovered.has_dropped_tail)?,
             has_lost_records: open_marker(LOST_RECORDS_MARKER, is_damaged)?,
+            has_lost_members: open_marker(LOST_MEMBERS_MARKER, false)?,
         })
+    }
+
+    /// Updates `has_lost_members` from the map. `changed_partitions` is `None` if any partition may have lost a member.
+    pub fn update_lost_members(&mut self, context: &mut Context, changed_partitions: Option<&[PartitionId]>) {
+        let map = &context.map;
+        let has_lost_members = match changed_partitions.filter(|_| !self.has_lost_members) {
+            Some(partitions) => {
+                partitions.iter().any(|&partition| map.has_lost_members(&map.partitions[partition]))
+            }
+            None => map.partitions.iter().any(|configuration| map.has_lost_members(configuration)),
+        };
+        if std::mem::replace(&mut self.has_lost_members, has_lost_members) != has_lost_members {
+            store_marker(context, LOST_MEMBERS_MARKER, has_lost_members);
+        }
     }
 
     /// Removes the markers if the map of this registered process lists no earlier incarnation as a member.
@@ -57,14 +76,19 @@ impl LogMarkers {
                 continue;
             }
             *is_present = false;
-            context.submit_job(JobLane::EngineWrite, move |storage| {
-                if let Err(error) =
-                    storage.disk.remove_file(marker).and_then(|()| storage.disk.sync_directory())
-                {
-                    tracing::warn!(%error, "cannot remove the file {marker}");
-                }
-                Completion::Released
-            });
+            store_marker(context, marker, false);
         }
     }
+}
+
+/// Creates the file `marker` if `is_present`, and otherwise removes it.
+fn store_marker(context: &mut Context, marker: &'static str, is_present: bool) {
+    context.submit_job(JobLane::EngineWrite, move |storage| {
+        let disk = storage.disk;
+        let result = if is_present { disk.write_at(marker, 0, &[]) } else { disk.remove_file(marker) };
+        if let Err(error) = result.and_then(|()| disk.sync_directory()) {
+            tracing::warn!(%error, is_present, "cannot update the file {marker}");
+        }
+        Completion::Released
+    });
 }

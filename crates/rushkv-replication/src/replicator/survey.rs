@@ -55,6 +55,7 @@ impl Replicator {
             has_manager: context.is_manager_responsive() && context.manager.window.get_latest().is_some(),
             map: (context.map.revision > map_revision).then(|| context.map.clone()),
             replicas: replicas.collect(),
+            has_lost_members: self.has_lost_members(),
         };
         let message = ToManager {
             cluster: context.checkpoint.cluster,

@@ -453,8 +453,7 @@ fn empty_server_counts_as_gone_in_a_rebuild_without_a_map() {
 }
 
 #[test]
-#[should_panic(expected = "is committed, but the synced bytes")]
-fn known_issue_rebuild_without_a_map_overlooks_a_removed_member() {
+fn rebuild_without_a_map_detects_a_removed_member() {
     let mut script = Script::start_cluster(1, use_four_servers);
     let [_, first, second] = script.get_members();
     let [evicted, primary, backup] = write_after_evictions(&mut script);
@@ -464,5 +463,26 @@ fn known_issue_rebuild_without_a_map_overlooks_a_removed_member() {
     script.run_for(300);
     let options =
         RebuildOptions { gone_servers: declare_gone(&script, &[primary]).gone_servers, ..declare_size(3, 1) };
-    assert!(request_rebuild(&mut script, evicted, options).is_err(), "evicted backups are witnesses");
+    assert_refused(&mut script, evicted, options, "fewer than two remaining members");
+}
+
+#[test]
+fn rebuild_without_a_map_ignores_removed_members_after_the_repair() {
+    let mut script = Script::start_cluster(1, use_four_servers);
+    let members @ [primary, first, second] = script.get_members();
+    let spare = script.simulation.cluster.get_servers().find(|server| !members.contains(server)).unwrap();
+    let has_marker =
+        |script: &Script| script.simulation.cluster.get_replicator(primary).unwrap().has_lost_members();
+    assert_eq!(script.execute_command("SET {s}:key acknowledged"), "OK");
+    script.inject_fault(&[spare], CRASH, 14_000);
+    script.inject_fault(&[first, second], CRASH, 600_000);
+    [first, second].into_iter().for_each(|backup| remove_server(&mut script, backup));
+    assert!(has_marker(&script));
+    script.run_for(10_000);
+    assert!(!has_marker(&script));
+    erase_managers(&mut script);
+    script.inject_fault(&[primary, spare], POWER_LOSS, 50);
+    script.run_for(300);
+    request_rebuild(&mut script, primary, declare_size(2, 1)).unwrap();
+    assert_eq!(script.execute_command("GET {s}:key"), "acknowledged");
 }
