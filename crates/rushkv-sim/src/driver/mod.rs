@@ -108,7 +108,8 @@ pub struct LatencyTail {
 }
 
 impl Hardware {
-    fn get_calibration(&self) -> Calibration {
+    /// Returns `calibration`, or its default.
+    pub fn get_calibration(&self) -> Calibration {
         let tail = LatencyTail { frequency: 8, factor: 10 };
         self.calibration.unwrap_or(Calibration {
             byte_cost_ns: 0,

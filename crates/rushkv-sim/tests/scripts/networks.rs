@@ -88,7 +88,13 @@ fn network_that_is_lossy_everywhere_makes_no_server_unfit() {
 
 #[test]
 fn idle_servers_exchange_no_frame_until_the_next_request() {
-    run_script(|script| {
+    // One latency outlier on the client's link takes up to 3.15 ms, which alone exceeds the limit of the read.
+    let disable_network_outliers = |plan: &mut Plan| {
+        let mut calibration = plan.hardware.get_calibration();
+        calibration.network_tail.frequency = 0;
+        plan.hardware.calibration = Some(calibration);
+    };
+    run_adjusted_script(disable_network_outliers, |script| {
         let primary = script.get_primary();
         script.run_for(3_000);
         let frame_count = Rc::new(Cell::new(0));
