@@ -486,3 +486,21 @@ fn rebuild_without_a_map_ignores_removed_members_after_the_repair() {
     request_rebuild(&mut script, primary, declare_size(2, 1)).unwrap();
     assert_eq!(script.execute_command("GET {s}:key"), "acknowledged");
 }
+
+#[test]
+#[should_panic(expected = "is committed, but the synced bytes")]
+fn known_issue_rebuild_without_a_map_overlooks_a_removal_that_only_a_gone_server_saw() {
+    let mut script = Script::start_cluster(1, use_four_servers);
+    let [primary, first, second] = script.get_members();
+    script.inject_fault(&[first, second], CRASH, 16_000);
+    script.run_for(5_000);
+    assert_eq!(script.execute_command("SET {s}:key acknowledged"), "OK");
+    let backup = script.list_members()[1];
+    remove_server(&mut script, backup);
+    script.inject_fault(&[primary], CRASH, 600_000);
+    erase_managers(&mut script);
+    script.run_for(6_000);
+    let options =
+        RebuildOptions { gone_servers: declare_gone(&script, &[primary]).gone_servers, ..declare_size(3, 1) };
+    assert!(request_rebuild(&mut script, first, options).is_err(), "evicted backups are witnesses");
+}
