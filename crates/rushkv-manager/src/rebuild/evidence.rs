@@ -93,6 +93,12 @@ impl Evidence {
             }
             _ => {}
         }
+        self.check_lost_servers(is_map_recent)
+    }
+
+    /// Fails if lost servers may have been the only members of a partition, unless `accept_data_loss` is set.
+    fn check_lost_servers(&self, is_map_recent: bool) -> Result<(), String> {
+        let (gone_count, accept_data_loss) = (self.options.gone_servers.len(), self.options.accept_data_loss);
         // Even a kept configuration may have been followed by one that only two gone servers knew.
         if gone_count >= 2 && !accept_data_loss {
             return Err(format!(
