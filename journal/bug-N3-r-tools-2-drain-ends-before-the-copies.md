@@ -6,4 +6,4 @@
 - **Fix:** if that server does not run, the command also waits until every partition has three full copies.
 - **Test:** `drain_of_a_stopped_server_waits_for_the_copies`, which failed in 2 of 3 runs without the fix.
 - **Cost:** such a drain also waits for unrelated repairs.
-- **Not checked:** a server that is evicted during its drain but keeps running. The command does not wait for its copies.
+- **Not checked:** a server that is evicted during its drain but keeps running. That became [N4-t-tools-1](bug-N4-t-tools-1-drain-of-an-evicted-server.md).

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use rushkv_placement::Availability;
-use rushkv_types::control::{Heartbeat, LogDetails, ReplicaPosition, StoreReport};
+use rushkv_types::control::{Heartbeat, LogDetails, LogSuffix, ReplicaPosition, StoreReport};
 use rushkv_types::{ClusterMap, Duration, EntryId, Instant, Member, PartitionId, StoreId};
 
 use crate::ManagerSettings;
@@ -62,6 +62,7 @@ struct StoreActivity {
     /// Sorted by partition.
     positions: Arc<[ReplicaPosition]>,
     log_details: Arc<LogDetails>,
+    log_suffixes: Arc<BTreeMap<PartitionId, LogSuffix>>,
     positions_revision: u64,
     unsynced_partitions: Arc<[PartitionId]>,
 }
@@ -98,6 +99,8 @@ pub struct StoreView {
     pub has_clock_disagreement: bool,
     positions: Arc<[ReplicaPosition]>,
     pub log_details: Arc<LogDetails>,
+    /// See [`Heartbeat::log_suffixes`].
+    pub log_suffixes: Arc<BTreeMap<PartitionId, LogSuffix>>,
 }
 
 impl StoreView {
@@ -221,6 +224,7 @@ impl Liveness {
         let mut is_urgent = !positions.is_empty();
         activity.positions = positions.into();
         activity.log_details = Arc::new(heartbeat.log_details);
+        activity.log_suffixes = Arc::new(heartbeat.log_suffixes.into_iter().collect());
         activity.positions_revision = heartbeat.positions_revision;
         activity.unsynced_partitions = heartbeat.unsynced_partitions.into();
         if let Some(mut report) = heartbeat.report {
@@ -479,6 +483,7 @@ impl Liveness {
                     report,
                     positions,
                     log_details: activity.log_details.clone(),
+                    log_suffixes: activity.log_suffixes.clone(),
                 },
             )
         });

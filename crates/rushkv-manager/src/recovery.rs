@@ -172,10 +172,14 @@ pub fn find_full_copy(
     find_position: FindPosition,
 ) -> Option<StoreId> {
     let base = view.stores[&store].find_log_base(partition)?;
-    let full_copies = view.iter_positions(partition, find_position).filter(|(_, position)| {
+    let find_suffix = |store: StoreId| view.stores[&store].log_suffixes.get(&partition);
+    let full_copies = view.iter_positions(partition, find_position).filter(|(member, position)| {
+        // A copy may have committed entries that an earlier forced recovery has abandoned.
+        let suffixes = find_suffix(store).zip(find_suffix(member.store));
         position.stored_entry.is_none()
             && position.last_entry >= base
             && position.last_entry.version >= base.version
+            && suffixes.is_none_or(|(log, copy)| log.has_common_entry(copy))
     });
     full_copies.max_by_key(|(_, position)| position.last_entry).map(|(member, _)| member.store)
 }
@@ -191,6 +195,12 @@ pub fn check_faulty_stores(view: &ClusterView, recovery: &Recovery) -> Result<()
     let configuration = &map.partitions[partition];
     let may_be_complete = configuration.iter_members().any(|member| member.store == recovery.primary.store)
         && recovery.last_entry >= view.state.get_commit_floor(partition);
+    let needs_log_replica =
+        view.iter_positions(partition, StoreView::find_reported_position).any(|(member, position)| {
+            let is_joined =
+                member == recovery.primary && position.get_last_usable_entry() < recovery.last_entry;
+            position.stored_entry.is_some() && (is_joined || position.last_entry > recovery.last_entry)
+        });
     for record in map.stores.values().filter(|record| map.is_current(record.member)) {
         let store = &view.stores[&record.member.store];
         let is_member = || configuration.iter_full_members().any(|member| member == record.member);
@@ -199,6 +209,11 @@ pub fn check_faulty_stores(view: &ClusterView, recovery: &Recovery) -> Result<()
         } else if store.is_quarantined && !may_be_complete {
             "has a damaged table, but may hold later writes; delete its file log/damaged (rename it to log/salvage if a \
              table is missing or truncated for good) and restart it"
+        } else if needs_log_replica
+            && store.find_reported_position(partition).is_some()
+            && !store.log_suffixes.contains_key(&partition)
+        {
+            "runs an earlier release, which cannot join a log replica to a full copy; upgrade it"
         } else {
             continue;
         };

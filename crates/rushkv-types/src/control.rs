@@ -100,6 +100,9 @@ pub struct Heartbeat {
     /// The sender's primaries refuse the requests that depend on a remaining TTL.
     #[serde(deserialize_with = "deserialize_or_default")]
     pub has_clock_disagreement: bool,
+    /// One element for each of `positions`. It is empty if the sender runs an earlier release.
+    #[serde(deserialize_with = "deserialize_or_default")]
+    pub log_suffixes: Vec<(PartitionId, LogSuffix)>,
 }
 
 /// The result of a server's latest check of its links.
@@ -121,6 +124,30 @@ pub struct LogDetails {
     pub log_bases: Vec<(PartitionId, EntryId)>,
     /// A start has dropped an invalid last batch, which an earlier incarnation may have acknowledged.
     pub has_dropped_tail: bool,
+}
+
+/// The entries at which one log can be joined to another.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct LogSuffix {
+    /// The entry that precedes the log of a log replica, or the last committed entry of a full copy.
+    pub first_entry: EntryId,
+    /// The last entry of each epoch after `first_entry`, in version order.
+    pub epoch_ends: Vec<EntryId>,
+}
+
+impl LogSuffix {
+    /// Returns whether both suffixes contain one entry. An entry id identifies the whole prefix before it.
+    pub fn has_common_entry(&self, other: &Self) -> bool {
+        self.contains_entry(other.first_entry) || other.contains_entry(self.first_entry)
+    }
+
+    fn contains_entry(&self, entry: EntryId) -> bool {
+        if entry.version <= self.first_entry.version {
+            return entry == self.first_entry;
+        }
+        let epoch_end = self.epoch_ends.iter().find(|end| end.version >= entry.version);
+        epoch_end.is_some_and(|end| end.epoch == entry.epoch)
+    }
 }
 
 /// Decodes a trailing field, which is absent from the frames of earlier releases.
@@ -327,7 +354,14 @@ mod tests {
         append_value(&mut bytes, &Heartbeat { min_revision: 7, ..Heartbeat::default() });
         append_value(
             &mut details,
-            &(LogDetails::default(), Vec::<StoreId>::new(), 0_u32, None::<LinkReport>, false),
+            &(
+                LogDetails::default(),
+                Vec::<StoreId>::new(),
+                0_u32,
+                None::<LinkReport>,
+                false,
+                Vec::<(PartitionId, LogSuffix)>::new(),
+            ),
         );
         let heartbeat: Heartbeat = take_value(&mut &bytes[..bytes.len() - details.len()]).unwrap();
         assert_eq!(heartbeat.min_revision, 7);

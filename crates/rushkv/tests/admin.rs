@@ -51,8 +51,7 @@ fn drain_rebalance_and_removal_keep_the_data() {
     assert_eq!(count_keys(&address), KEY_COUNT);
 }
 
-#[test]
-fn drain_of_a_stopped_server_waits_for_the_copies() {
+fn start_cluster_with_slow_copies() -> TestCluster {
     let extra_arguments =
         ["min", "max"].map(|bound| format!("--server-option={bound}-copy-rate=8MiB")).to_vec();
     let settings = ClusterSettings {
@@ -61,7 +60,27 @@ fn drain_of_a_stopped_server_waits_for_the_copies() {
         extra_arguments,
         ..ClusterSettings::default()
     };
-    let mut cluster = TestCluster::start_with_settings(settings);
+    TestCluster::start_with_settings(settings)
+}
+
+/// Makes each copy last for seconds.
+fn write_large_values(address: &str) {
+    let value = "x".repeat(60_000);
+    for index in 0..1_600 {
+        execute_on_primary(address, &format!("SET key{index} {value}"));
+    }
+}
+
+fn assert_drain_leaves_all_copies(cluster: &TestCluster, drained: &str) {
+    cluster.run_admin(&["drain", drained]).unwrap();
+    for partition in cluster.fetch_status().unwrap().partitions {
+        assert_eq!(partition.backups.len(), 2, "{partition:?}");
+    }
+}
+
+#[test]
+fn drain_of_a_stopped_server_waits_for_the_copies() {
+    let mut cluster = start_cluster_with_slow_copies();
     let [address, drained] = ["server-0", "server-3"].map(|name| cluster.get_node(name).address.clone());
     cluster.stop_node("server-3").unwrap();
     let require_absence = || {
@@ -70,15 +89,31 @@ fn drain_of_a_stopped_server_waits_for_the_copies() {
         Ok(())
     };
     wait_until(TIMEOUT, require_absence).unwrap();
-    // The writes cause the evictions, and make the copies last for seconds.
-    let value = "x".repeat(60_000);
-    for index in 0..1_600 {
-        execute_on_primary(&address, &format!("SET key{index} {value}"));
-    }
-    cluster.run_admin(&["drain", &drained]).unwrap();
-    for partition in cluster.fetch_status().unwrap().partitions {
-        assert_eq!(partition.backups.len(), 2, "{partition:?}");
-    }
+    // The writes cause the evictions.
+    write_large_values(&address);
+    assert_drain_leaves_all_copies(&cluster, &drained);
+}
+
+#[test]
+fn drain_of_an_evicted_running_server_waits_for_the_copies() {
+    let cluster = start_cluster_with_slow_copies();
+    let [address, drained] = ["server-0", "server-3"].map(|name| cluster.get_node(name).address.clone());
+    write_large_values(&address);
+    std::thread::scope(|scope| {
+        scope.spawn(|| assert_drain_leaves_all_copies(&cluster, &drained));
+        let require_no_primary = || {
+            let server = find_server(&cluster, &drained).unwrap();
+            ensure!(server.primary_count == 0, "{server:?}");
+            Ok(())
+        };
+        wait_until(TIMEOUT, require_no_primary).unwrap();
+        // The writes cause the evictions before the managers miss the server.
+        cluster.freeze_node("server-3").unwrap();
+        for index in 0..32 {
+            execute_on_primary(&address, &format!("SET key{index} 1"));
+        }
+        cluster.resume_node("server-3").unwrap();
+    });
 }
 
 #[test]

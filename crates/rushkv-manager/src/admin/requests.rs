@@ -281,9 +281,11 @@ fn decide_recovery(
     accept_data_loss: bool,
 ) -> Result<Decision, String> {
     let map = &view.state.map;
+    let is_blocked =
+        |partition: &PartitionId| matches!(assess_partition(view, *partition), Assessment::Blocked(_));
     let is_stuck = |partition: &PartitionId| {
         let mut members = map.partitions[*partition].iter_full_members();
-        matches!(assess_partition(view, *partition), Assessment::Blocked(_))
+        is_blocked(partition)
             && members.all(|member| {
                 !map.is_current(member) || view.stores[&member.store].absence >= MIN_ABSENCE_BEFORE_DATA_LOSS
             })
@@ -303,7 +305,14 @@ fn decide_recovery(
         ));
     }
     if partitions.is_empty() {
-        partitions = view.iter_partitions().filter(is_stuck).collect();
+        partitions = view.iter_partitions().filter(is_blocked).collect();
+        // A reply without such a partition would understate the loss, or claim that nothing is blocked.
+        if let Some(partition) = partitions.iter().find(|partition| !is_stuck(partition)) {
+            return Err(format!(
+                "partition {partition} is blocked, but this manager leader has missed one of its members for less than \
+                 {MIN_ABSENCE_BEFORE_DATA_LOSS:?}; retry"
+            ));
+        }
     }
     let plans = plan_data_loss(view, &partitions);
     if plans.len() < partitions.len() {

@@ -237,6 +237,44 @@ fn data_loss_is_refused_while_an_unfit_member_runs() {
 }
 
 #[test]
+fn data_loss_is_refused_while_an_earlier_release_holds_a_later_log_replica() {
+    let (mut cluster, [primary, first, second, spare]) = create_cluster(7);
+    let recover = AdminRequest::Recover { partitions: vec![PartitionId(0)], accept_data_loss: true };
+    cluster.wipe_server(primary);
+    cluster.wipe_server(first);
+    restart_at_version(&mut cluster, second, 7, false);
+    restart_at_version(&mut cluster, spare, 9, false);
+    cluster.servers[spare].stored_entry = Some(EntryId::default());
+    cluster.run_for(5_000);
+    let reply = cluster.run_admin(&recover);
+    let expected = "runs an earlier release";
+    assert!(matches!(&reply, AdminReply::Error { message } if message.contains(expected)), "{reply:?}");
+    let problem = cluster.fetch_status().partitions[0].problem.clone().unwrap();
+    assert!(problem.contains(expected) && !problem.contains("--accept-data-loss"), "{problem}");
+
+    cluster.servers[spare].is_stopped = true;
+    cluster.run_for(2_000);
+    assert!(matches!(cluster.run_admin(&recover), AdminReply::Recovery { is_applied: true, .. }));
+}
+
+#[test]
+fn new_leader_omits_no_blocked_partition_from_a_recovery() {
+    let (mut cluster, [primary, first, second, _]) = create_cluster(7);
+    (cluster.servers[primary].is_stopped, cluster.servers[first].is_stopped) = (true, true);
+    restart_at_version(&mut cluster, second, 7, false);
+    assert_no_recovery(&mut cluster);
+    let leader = cluster.find_leader().unwrap();
+    cluster.managers[leader].manager = None;
+    cluster.wait_until(5_000, "a leader is elected", |cluster| cluster.find_leader().is_some());
+    let preview = AdminRequest::Recover { partitions: Vec::new(), accept_data_loss: false };
+    let reply = cluster.run_admin(&preview);
+    assert!(matches!(&reply, AdminReply::Error { message } if message.ends_with("retry")), "{reply:?}");
+    cluster.run_for(3_000);
+    let reply = cluster.run_admin(&preview);
+    assert!(matches!(&reply, AdminReply::Recovery { partitions, .. } if partitions.len() == 1), "{reply:?}");
+}
+
+#[test]
 fn absent_store_is_replaced_after_the_timeout_and_at_once_if_urgent() {
     let (mut cluster, [primary, first, second, spare]) = create_cluster(8);
     let spare_store = cluster.servers[spare].member.store;

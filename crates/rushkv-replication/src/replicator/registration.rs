@@ -7,8 +7,8 @@
 use std::collections::BTreeSet;
 
 use rushkv_types::control::{
-    FromManager, Heartbeat, LogDetails, ManagerReply, ManagerRequest, PrimaryReport, ReplicaPosition,
-    StoreReport, ToManager,
+    FromManager, Heartbeat, LogDetails, LogSuffix, ManagerReply, ManagerRequest, PrimaryReport,
+    ReplicaPosition, StoreReport, ToManager,
 };
 use rushkv_types::driver::Host;
 use rushkv_types::survey::LOST_HISTORY_INCREMENT;
@@ -237,6 +237,7 @@ impl Replicator {
             is_unfit: self.context.health.unfit_since.is_some() || self.context.is_isolated(),
             report,
             backup_read_rate: backup_read_rate.unwrap_or(0),
+            log_suffixes: self.list_log_suffixes(&positions),
             positions,
             positions_revision,
             unsynced_partitions,
@@ -342,6 +343,19 @@ impl Replicator {
             log_bases: log_replicas.map(|replica| (replica.partition, replica.log.get_base())).collect(),
             has_dropped_tail: self.has_dropped_tail(),
         }
+    }
+
+    fn list_log_suffixes(&self, positions: &[ReplicaPosition]) -> Vec<(PartitionId, LogSuffix)> {
+        let partitions: BTreeSet<_> = positions.iter().map(|position| position.partition).collect();
+        let replicas = self.replicas.iter().map(|replica| &replica.state);
+        let suffixes = replicas.filter(|replica| partitions.contains(&replica.partition)).map(|replica| {
+            let version = match replica.is_log_replica() {
+                true => replica.log.get_base().version,
+                false => replica.commit_version,
+            };
+            (replica.partition, replica.log.describe_suffix(version))
+        });
+        suffixes.collect()
     }
 
     /// Returns the positions of the synced logs and the partitions of the others, unless none may be reported yet.

@@ -7,6 +7,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
+use rushkv_types::control::LogSuffix;
 use rushkv_types::{EntryId, Epoch, Version};
 
 /// Leaves room for every increment of a version.
@@ -125,6 +126,19 @@ impl EntryLog {
             return (entry.epoch > self.base.epoch).then_some(self.base);
         }
         self.get_id(entry.version).filter(|&own| own != entry)
+    }
+
+    /// Describes the log from `version` on, or from the base if `version` is not in memory.
+    pub fn describe_suffix(&self, version: Version) -> LogSuffix {
+        let first_entry = self.get_id(version).unwrap_or(self.base);
+        let blocks = self.blocks.iter().map(Arc::as_ref).chain(&self.open_block).rev();
+        let mut epoch_ends: Vec<_> = blocks
+            .map(|block| EntryId { epoch: block.epoch, version: block.get_last_version() })
+            .take_while(|end| end.version > first_entry.version)
+            .collect();
+        epoch_ends.dedup_by_key(|end| end.epoch);
+        epoch_ends.reverse();
+        LogSuffix { first_entry, epoch_ends }
     }
 
     pub fn get_entry(&self, version: Version) -> Option<(Epoch, &[u8])> {

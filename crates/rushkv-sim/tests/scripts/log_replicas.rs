@@ -261,6 +261,28 @@ fn forced_recovery_joins_a_log_replica_and_a_full_copy() {
 }
 
 #[test]
+fn forced_recovery_joins_no_copy_of_an_abandoned_history() {
+    run_adjusted_script(adjust_plan, |script| {
+        withhold_snapshots(script);
+        let [primary, backup, outdated] = script.get_members();
+        script.inject_fault(&[outdated], CRASH, 3_000);
+        script.execute_command("SET {s}:new 2");
+        script.run_for(1_500);
+        script.inject_fault(&[primary, backup], CRASH, 10_000);
+        script.run_for(4_000);
+        script.simulation.accept_data_loss(PartitionId(0)).expect("the first recovery appoints a primary");
+        assert_eq!(script.get_primary(), outdated);
+        script.execute_command("SET {s}:new 3");
+        script.inject_fault(&[outdated], CRASH, 25_000);
+        script.run_for(10_000);
+        script.simulation.accept_data_loss(PartitionId(0)).expect("the second recovery appoints a primary");
+        release_snapshots(script);
+        assert_values(script);
+        script.simulation.clients.restart_history("after-loss");
+    });
+}
+
+#[test]
 fn rebuild_without_the_primary_keeps_its_running_log_replica() {
     run_adjusted_script(adjust_plan, |script| {
         let [primary, _, log_replica] = admit_log_replica(script, 2_000);

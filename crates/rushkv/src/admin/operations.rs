@@ -89,10 +89,9 @@ pub async fn drain_server(client: &AdminClient, server: String, is_json: bool) -
         let mut records = status.servers.iter().filter(|record| record.state != "replaced");
         let record =
             records.find(|record| [&record.address, &record.peer_address, &record.store].contains(&&server));
-        // Only a running server reports its free space. A stopped one is evicted before its replicas have been copied.
-        let is_running = record.is_some_and(|record| record.free_bytes.is_some());
         let Some(record) = record.filter(|record| record.state != "drained") else {
-            return Ok(describe_missing_copies(status).filter(|_| !is_running));
+            // An eviction also empties the server, before its replicas have been copied.
+            return Ok(describe_missing_copies(status));
         };
         ensure!(record.state != "up", "the drain of {server} was cancelled");
         let (primary_count, replica_count) = (record.primary_count, record.replica_count);
