@@ -40,3 +40,12 @@ That server probes its peers with each heartbeat, so the warning ends in an idle
 A silent server no longer retained the former time once the manager's clock had left that time too. The known failure no longer got `TRYAGAIN`, but keys expired an hour early in
 `two_clocks_that_jump_ahead_expire_no_key_if_the_third_server_was_already_silent` and `two_clocks_that_jump_ahead_expire_no_key_after_a_restart_of_any_member`.
 The first has the same sequence of events as the known failure, so no rule passes both. The attempt is undone.
+
+## Review of the removal and of the status
+
+A second tester (a model) ran four servers under load. Clock errors of ±45 ms, one clock 300 ms ahead and a step of all clocks back by 1 s caused no clock warning, and a rolling restart under ±45 ms finished.
+A tie of 150 ms caused the warning after about 3 s. Rolling upgrades from 5d6e683 and 0822573 passed with the managers first and with the servers first. The warning needs both to be upgraded.
+The field is optional, like the four before it, so the protocol keeps its version.
+
+`tie_reports_no_short_ttl_after_a_drift_or_a_jump` keeps all five cases of the two former tests, and requires `TRYAGAIN` in each, so it is stricter about wrong answers.
+The lost availability is in the known failure, whose body is unchanged.

@@ -15,3 +15,4 @@
 - **Tests:** `script_can_pass_each_constant_of_valkey_to_a_protected_call`, and four new `UNSUPPORTED_STATEMENTS`, which replace two with constants.
   The test of a missing member now reads `redis.acl_check_cmd`.
 - **Cost:** `redis.SERVER_NAME or 'redis'` is now `rushkv`. A missing function that is passed as an optional argument, as to `table.sort`, still raises no error.
+- **Review** by a second tester (a model): the two replaced statements now succeed, and the new test of the constants covers them. The test of a missing member keeps its three cases, and is as strict.

@@ -6,3 +6,4 @@
 - **Fix:** a vote consumes the margin only down to the width of the middle clocks. The first round trip of over 1 s is no comparison, and a much narrower sample causes a vote at once.
 - **Test:** `wall_clock_that_drifts_during_a_freeze_of_its_server_changes_no_ttl`.
 - **Cost:** after such a round trip, writes and `PTTL` wait for one more.
+- **Review** by a second tester (a model): a network outage of 20 s with a clock 9% fast expired keys 2,000 ms early on 0822573, and none early in three runs with the fix.

@@ -312,8 +312,7 @@ impl WallClock {
 
     /// Records the result of [`Self::get_former_time`] on `store`, and returns whether that needs a vote.
     pub fn record_former_time(&mut self, store: StoreId, sample: WallSample) -> bool {
-        let previous = self.minority_evidence.former_times.insert(store, sample);
-        previous.is_none_or(|previous| !previous.range.agrees_with(sample.range))
+        self.minority_evidence.record_former_time(store, sample)
     }
 
     /// Returns whether `sample` was taken after the latest step or stop.

@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 
 use rushkv_types::{Duration, Instant, StoreId};
 
-use super::{OffsetRange, WallSample};
+use super::{MAX_SKEW_MS, OffsetRange, WallSample};
 
 /// The latest stop of the local monotonic clock that a peer has shown.
 #[derive(Clone, Copy, Debug)]
@@ -20,15 +20,49 @@ struct Stop {
     duration: Duration,
 }
 
+/// A time from which a peer has seen a clock jump away.
+#[derive(Clone, Copy, Debug)]
+struct FormerTime {
+    sample: WallSample,
+    /// The highest offset that any sample of this time has proved, plus [`MAX_SKEW_MS`]. The upper bound of a sample that
+    /// spans a pause is too high by that pause, and a TTL that counted from it would keep that error.
+    max_offset: i64,
+}
+
+impl FormerTime {
+    fn new(sample: WallSample, previous: Option<Self>) -> Self {
+        let max_offset = sample.range.earliest + MAX_SKEW_MS;
+        Self {
+            sample,
+            max_offset: previous.map_or(max_offset, |previous| previous.max_offset.max(max_offset)),
+        }
+    }
+
+    fn extrapolate_range(&self, now: Instant) -> OffsetRange {
+        let range = self.sample.extrapolate_range(now);
+        OffsetRange { latest: range.latest.min(self.max_offset), ..range }
+    }
+}
+
 #[derive(Debug, Default)]
 pub(super) struct MinorityEvidence {
     /// The latest report of each peer that has seen a jump.
-    pub former_times: BTreeMap<StoreId, WallSample>,
+    former_times: BTreeMap<StoreId, FormerTime>,
     stop: Option<Stop>,
     stopped_at: Instant,
 }
 
 impl MinorityEvidence {
+    /// Records a report of `store`, and returns whether that needs a vote.
+    pub fn record_former_time(&mut self, store: StoreId, sample: WallSample) -> bool {
+        let previous = self.former_times.get(&store).copied();
+        self.former_times.insert(store, FormerTime::new(sample, previous));
+        previous.is_none_or(|previous| {
+            !previous.sample.range.agrees_with(sample.range)
+                || previous.max_offset < previous.sample.range.latest
+        })
+    }
+
     /// Records a stop of at least `duration`. `agreed_offset` is absent if an earlier frame has shown the same stop.
     pub fn record_stop(&mut self, agreed_offset: Option<i64>, duration: Duration, now: Instant) {
         let previous = self.stop.map(|stop| Stop { duration: stop.duration.max(duration), ..stop });
@@ -65,9 +99,9 @@ impl MinorityEvidence {
             })
         });
         self.update_former_times(clocks, now);
-        (self.former_times.values().copied().filter(is_outvoted))
-            .chain(confirmed)
-            .map(|sample| sample.extrapolate_range(now))
+        (self.former_times.values().filter(|report| is_outvoted(&report.sample)))
+            .map(|report| report.extrapolate_range(now))
+            .chain(confirmed.map(|sample| sample.extrapolate_range(now)))
             .chain(offset_after_stop.map(OffsetRange::from_offset))
             .reduce(OffsetRange::compute_span)
     }
@@ -76,17 +110,18 @@ impl MinorityEvidence {
     /// have failed.
     fn update_former_times(&mut self, clocks: impl Iterator<Item = WallSample> + Clone, now: Instant) {
         self.former_times.retain(|_, report| {
+            let sample = report.sample;
             let is_agreeing =
-                |clock: &WallSample| clock.extrapolate_range(now).agrees_with(report.extrapolate_range(now));
+                |clock: &WallSample| clock.extrapolate_range(now).agrees_with(sample.extrapolate_range(now));
             let steady_clock =
-                clocks.clone().filter(is_agreeing).find(|clock| clock.jumped_at <= report.received_at);
+                clocks.clone().filter(is_agreeing).find(|clock| clock.jumped_at <= sample.received_at);
             let is_contested = !clocks.clone().all(|clock| is_agreeing(&clock));
             if let Some(clock) =
-                steady_clock.filter(|clock| is_contested && clock.received_at > report.received_at)
+                steady_clock.filter(|clock| is_contested && clock.received_at > sample.received_at)
             {
-                *report = clock;
+                *report = FormerTime::new(clock, Some(*report));
             }
-            report.is_recent(now)
+            report.sample.is_recent(now)
         });
     }
 }
