@@ -7,4 +7,5 @@
 - **Fix:** a report raises the latest time to at most 100 ms above the highest time that one of its samples proves. A backup answers after the arrival of a write,
   so its report still proves a time from after that arrival. The earliest time is unchanged.
 - **Test:** the plan `delayed_report_of_a_former_time_extends_a_ttl`. The three variants failed 24 of 180 latency seeds before the fix, and none after it.
+  On 0822573, this fix alone makes seed 970006120 and its shrunk plan pass.
 - **Cost:** if the first report of a peer is delayed by over 100 ms, it has its full effect only with that peer's next frame.

@@ -5,7 +5,7 @@ A model read both runs.
 ## N4-sim-repl-1: a TTL ended late after a freeze (seed 970006120)
 
 A server was frozen for 2.7 s inside a turn, and its wall clock stepped ahead by 200 ms meanwhile. A key that was set with `PX 522` just afterwards later showed a `PTTL` of 1,340.
-The shrunk plan failed 1 of 60 latency seeds. It passes 500 since the clock fixes up to 0b8e0be. The likely one is 81c1592, which refuses a sample that spans a pause, but that was not isolated.
+The shrunk plan failed 1 of 60 latency seeds. It passes 500 since the clock fixes up to 0b8e0be. They did not remove its cause, which is [N4-sim-1](bug-N4-sim-1-delayed-report-extends-a-ttl.md).
 
 **Test:** the plan `ttl_ends_late_after_a_freeze_with_a_clock_step`.
 
