@@ -442,7 +442,9 @@ class ValkeyToolTest(unittest.TestCase):
         self.assertEqual(result.returncode, 0, result.stderr)
 
     def test_command_line_and_benchmark(self) -> None:
-        cluster = self.enterContext(DevCluster())
+        # valkey-benchmark can exit at a failover, which a loaded machine would cause with the default timeouts.
+        options = [f"--server-option={bound}-eviction-timeout=60000" for bound in ("min", "max")]
+        cluster = self.enterContext(DevCluster(options=options))
         # The `--cluster` commands visit the servers in turn, and would miss a partition that moves.
         cluster.run_admin("balance", "pause")
         address = cluster.servers[0].address
@@ -458,25 +460,14 @@ class ValkeyToolTest(unittest.TestCase):
         self.assertIn("All 16384 slots covered", run_tool("valkey-cli", "--cluster", "check", address))
         self.assertNotIn("ERR", run_tool("valkey-cli", "--scan"))
         for option in ["--bigkeys", "--memkeys"]:
-            try:
-                self.assertNotIn("ERR", run_tool("valkey-cli", option))
-            except subprocess.CalledProcessError as error:
-                # A loaded machine can cause a failover, and with it the issue of test_bigkeys_after_a_restart.
-                self.assertIn("UNCERTAIN", error.output)
-                self.assertGreater(cluster.fetch_status()["counters"]["failovers"], 0, error.output)
+            self.assertNotIn("ERR", run_tool("valkey-cli", option))
         tests = ["set", "get", "incr", "sadd", "hset", "spop", "zadd", "zpopmin", "mset"]
         output = run_tool(
             "valkey-benchmark", "--cluster", "-q", "-n", "2000", "-r", "999", "-t", ",".join(tests)
         )
         self.assertEqual(output.count("requests per second"), len(tests), output)
         self.assertNotRegex(output, "Could not|Error")
-
-        def flush_servers() -> bool:
-            return "UNCERTAIN" not in run_tool("valkey-cli", "--cluster", "call", address, "FLUSHALL")
-
-        if not flush_servers():
-            self.assertGreater(cluster.fetch_status()["counters"]["failovers"], 0)
-            wait_until(flush_servers, "a successful FLUSHALL")
+        self.assertNotIn("UNCERTAIN", run_tool("valkey-cli", "--cluster", "call", address, "FLUSHALL"))
         self.assertIn("0 keys in 3", run_tool("valkey-cli", "--cluster", "info", address))
 
 

@@ -18,15 +18,16 @@ assert.equal(Number(await client.zscore('{io}:inbox', 'hello')), 1.5);
 const keys = Array.from({ length: 100 }, (_, index) => `io:session:${index}`);
 await Promise.all(keys.map((key) => client.set(key, key, 'EX', 600)));
 assert.deepEqual(await Promise.all(keys.map((key) => client.get(key))), keys);
-const scans = client.nodes('master').map((node) => node.scanStream({ match: 'io:session:*' }).toArray());
-assert.deepEqual(new Set((await Promise.all(scans)).flat(2)), new Set(keys));
+const scannedKeys = [];
+for await (const page of scanPages({ match: 'io:session:*' })) scannedKeys.push(...page);
+assert.deepEqual(new Set(scannedKeys), new Set(keys));
 
-async function* scanPages() {
+async function* scanPages(options) {
   for (const node of client.nodes('master')) {
     // A refresh of the slot map closes the library's own connection to a server without slots.
     const connection = node.duplicate().on('error', () => {});
     try {
-      yield* connection.scanStream();
+      yield* connection.scanStream(options);
     } finally {
       connection.disconnect();
     }
