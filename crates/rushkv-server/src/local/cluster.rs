@@ -70,15 +70,17 @@ pub(super) fn run_cluster(server: &mut Server, call: &mut Invocation<'_>) -> Com
 /// So they get replicas only if their library name declares that the application needs no order.
 fn choose_slots_reply(server: &mut Server, call: &Invocation<'_>) -> TopologyReply {
     let library_name = &server.get_caller(call).description.library_name;
-    if matches_library(library_name, &["redis-py", "valkey-py", "Glide"])
-        && !library_name.contains("unordered")
-    {
+    if needs_primary_reads(library_name) {
         return TopologyReply::SlotsWithoutReplicas;
     }
     let lists_own_server = library_name.starts_with("node-redis")
         && server.iter_led_partitions(PartitionId::FIRST).next().is_none()
         && server.replicator.get_map().is_current(server.replicator.get_member());
     if lists_own_server { TopologyReply::SlotsWithEmptyRange } else { TopologyReply::Slots }
+}
+
+fn needs_primary_reads(library_name: &str) -> bool {
+    matches_library(library_name, &["redis-py", "valkey-py", "Glide"]) && !library_name.contains("unordered")
 }
 
 /// Without reports of a manager, the partitions that this server leads stand for all.
@@ -93,9 +95,14 @@ fn choose_information_reply(server: &Server) -> TopologyReply {
 }
 
 /// Runs READONLY and READWRITE, and accepts ASKING.
+///
+/// A library that gets no replicas still sends READONLY to the primaries. That has no effect, because a former primary would answer
+/// the reads of a pipeline and redirect its writes. At a replica port, its slot map is from an earlier release.
 pub(super) fn run_routing_hint(server: &mut Server, call: &mut Invocation<'_>) -> CommandResult {
     if !call.arguments[0].eq_ignore_ascii_case(b"asking") {
-        server.get_caller(call).is_read_only = call.arguments[0].eq_ignore_ascii_case(b"readonly");
+        let (is_replica_port, caller) = (call.host.is_replica_port(call.connection), server.get_caller(call));
+        caller.is_read_only = call.arguments[0].eq_ignore_ascii_case(b"readonly")
+            && (is_replica_port || !needs_primary_reads(&caller.description.library_name));
     }
     call.writer.write_ok();
     Ok(())

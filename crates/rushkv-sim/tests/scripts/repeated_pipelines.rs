@@ -154,3 +154,14 @@ fn held_read_gets_no_retryable_error_if_a_write_waits_behind_it() {
         assert_eq!(script.read_session_text(session), expected_code);
     }
 }
+
+#[test]
+fn backup_redirects_the_reads_of_a_redis_py_pipeline_together_with_its_writes() {
+    run_script(|script| {
+        for (library_name, expected) in [("redis-py", "MOVED"), ("redis-py(unordered)", "0")] {
+            let session = script.open_library_session(script.get_members()[1], library_name);
+            script.send_lines(session, "READONLY\nSET {p} 1\nEXISTS {p}");
+            assert_eq!([(); 3].map(|()| script.read_session_text(session)), ["OK", "MOVED", expected]);
+        }
+    });
+}

@@ -77,7 +77,7 @@ fn backup_names_the_primary_with_moved_once_and_then_sends_its_reads_there_with_
     let mut reader = PlainClient::connect(&find_backups(&cluster, &primary)[0]);
     let script = "EVAL_RO return(1) 1 key";
     reader.assert_replies(&[
-        ("CLIENT SETINFO LIB-NAME redis-py", "OK"),
+        ("CLIENT SETINFO LIB-NAME redis-py(unordered)", "OK"),
         ("READONLY", "OK"),
         (script, "-MOVED"),
     ]);
