@@ -7,3 +7,5 @@
   It was undone: 7 of the 12 seeds still exceeded 42 ms, seed 1 rose from 33 to 47.5 ms after unrelated changes, and seed 3 newly missed the recovery targets for an unknown reason.
   In the longest remaining turns, writing replies took 11 ms, so a fix must also bound the work that precedes it.
 - **Open.** The test is `known_issue_overload_without_leases_causes_long_turns`.
+
+**Review** (by a model). The revert is complete: it restored the server's code, `fleet.rs` and the documentation to their state before the attempt.

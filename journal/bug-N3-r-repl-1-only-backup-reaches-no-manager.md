@@ -9,3 +9,7 @@
 - **Failed attempt:** a server first made offers while it classified its manager as working. One that resumed from a freeze did so without any manager, which brought back N3-t-core-6.
   An offer now needs an answered heartbeat from the last 400 ms.
 - **Tests:** `only_backup_takes_over_while_it_reaches_no_manager`, `idle_backup_that_reaches_no_manager_takes_over_and_admits_a_new_target`.
+- **Review** (by a model, one run each on real processes, with checked counters): writes resumed after 1.4 s, after 1.6 s with TLS, after 2.1 s with repeatedly frozen forwarders,
+  and after 2.3 s with the managers and half of the servers on 5d6e683. If every possible forwarder runs 5d6e683, the partition stays down until a link returns.
+  With all managers killed and servers frozen in turn, the longest outage was 1.6 s, as on 0822573. No reply was wrong.
+  Heartbeats are not relayed, so a process on a copy of the backup's data directory is not refused, and the original exits once its links return. 0822573 does the same.

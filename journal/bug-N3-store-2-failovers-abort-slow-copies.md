@@ -15,3 +15,6 @@ In four of five runs, all eight copies ended without an abort. The fifth had eig
 Copies were aborted in only 1 of 14 later runs, and the test checked nothing else. Of ten runs whose replies were counted, six had 3 to 8 `UNCERTAIN` writes among about 1,000.
 The test now also checks the failovers and the replies, and showed the bug in 5 of 5 runs. No further fix was tried: a backup that tolerates any primary whose frames still arrive
 would also keep one that is merely slow.
+
+**Review** (by a model, from the code). The new test is stricter: it keeps the workload and the limit of 8 aborted copies, and adds two assertions.
+As an expected failure it ends at the first of the three symptoms, so it would not show that aborted copies have become more frequent.

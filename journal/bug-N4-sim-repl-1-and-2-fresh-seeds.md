@@ -12,6 +12,10 @@ The shrunk plan failed 1 of 60 latency seeds. It passes 500 since the clock fixe
 ## N4-sim-repl-2: a lossy primary with one backup keeps its role (seed 970067370)
 
 The primary of a partition with two members loses 86% of its frames, while two managers are frozen. It admits no learner and is not replaced, and no write and read complete within 10 s.
-The plan, which is not shrunk, fails 3 of 60 latency seeds, and 2 of 60 on 0822573. **Open:** the cause was not diagnosed, and no fix was tried.
+The plan, which is not shrunk, fails 3 of 60 latency seeds, and 2 of 60 on 0822573. **Open:** the cause is only partly known, and no fix was tried.
+
+In latency seed 970067380, the backup proposes its failover while the managers elect a leader, and drops it 9 ms later, when the primary answers once.
+It then classifies the primary as slow or flapping, and never again as unreachable. For an only backup, `choose_failover_delay` accepts neither as a reason.
+The primary's learners alternate between flapping and unreachable, and none is admitted. Why the backup's timeout does not expire again is not known.
 
 **Test:** `known_issue_lossy_primary_with_one_backup_keeps_its_role`.
