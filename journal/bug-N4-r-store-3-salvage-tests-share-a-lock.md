@@ -4,4 +4,9 @@
 
 **Cause**, inferred from the code. These tests open engines and start processes in parallel threads. A child inherits the `flock` of an engine's directory until its `exec`. A server starts no process.
 
-**Fix.** The tests of that file run one at a time. Their workload and assertions are unchanged.
+**First fix.** The tests of that file ran one at a time. That left the same race in `tests/damaged_table.rs`, and for the lock of a data directory in `tests/deployment.rs`.
+
+**Fix**, by a second model. `LockedFile` unlocks explicitly when it is dropped, which also covers the duplicates of its descriptor. Both locks use it.
+The tests of the salvage run in parallel again, with their original workload and assertions. They passed 20 of 20 runs, two at a time on three cores.
+
+**Test.** `duplicated_descriptor_does_not_keep_the_lock` fails with `WouldBlock` without the unlock.

@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, bail, ensure};
 
 use crate::disk::{is_unreadable, sync_directory_entries};
+use crate::locked_file::LockedFile;
 
 const LAYOUT_VERSION: u32 = 1;
 const LOCK_NAME: &str = "LOCK";
@@ -19,7 +20,7 @@ const ROLE_ENTRIES: [(&str, &str); 3] =
 /// A data directory that this process holds exclusively until the value is dropped or the process ends.
 pub struct DataDirectory {
     path: PathBuf,
-    _lock: File,
+    _lock: LockedFile,
 }
 
 impl DataDirectory {
@@ -32,12 +33,12 @@ impl DataDirectory {
 
     fn lock_and_mark(path: &Path, role: &str) -> anyhow::Result<Self> {
         fs::create_dir_all(path)?;
-        let lock = OpenOptions::new().write(true).create(true).truncate(false).open(path.join(LOCK_NAME))?;
-        match lock.try_lock() {
-            Ok(()) => {}
+        let file = OpenOptions::new().write(true).create(true).truncate(false).open(path.join(LOCK_NAME))?;
+        let lock = match LockedFile::acquire_lock(file) {
+            Ok(lock) => lock,
             Err(TryLockError::WouldBlock) => bail!("it is in use by another process"),
             Err(TryLockError::Error(error)) => return Err(error.into()),
-        }
+        };
         let expected = format!("rushkv {role}, layout version {LAYOUT_VERSION}");
         let marker = match fs::read(path.join(MARKER_NAME)) {
             Ok(bytes) => Some(String::from_utf8_lossy(bytes.trim_ascii()).into_owned()),

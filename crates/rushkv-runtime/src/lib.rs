@@ -19,6 +19,7 @@ pub mod http;
 mod idle_priority;
 mod lanes;
 mod listener;
+mod locked_file;
 mod logging;
 mod mailbox;
 mod metrics;

@@ -6,7 +6,6 @@ use std::collections::BTreeMap;
 use std::fs::{self, OpenOptions};
 use std::path::Path;
 use std::process::Command;
-use std::sync::{Mutex, MutexGuard, PoisonError};
 
 use anyhow::ensure;
 use common::{TIMEOUT, TestCluster, execute_on_primary, wait_until};
@@ -20,12 +19,6 @@ const KEY_COUNT: u64 = 160;
 const PARTITION_COUNT: usize = 32;
 const ENGINE_SETTINGS: EngineSettings =
     EngineSettings { block_cache_bytes: 8 << 20, checkpoint_bytes: 4 << 20, uses_direct_io: false };
-
-/// A child process of one test would hold the directory lock of another test's engine until its `exec`.
-fn serialize_tests() -> MutexGuard<'static, ()> {
-    static MUTEX: Mutex<()> = Mutex::new(());
-    MUTEX.lock().unwrap_or_else(PoisonError::into_inner)
-}
 
 /// Returns about 48 kB that no compaction can compress, so that the keys fill several shards.
 fn build_value(index: u64) -> String {
@@ -141,7 +134,6 @@ fn check_each_table(directory: &Path) -> Vec<(usize, String)> {
 #[test]
 #[should_panic(expected = "one table costs all replicas")]
 fn known_issue_salvage_needs_the_table_with_the_latest_catalog() {
-    let _guard = serialize_tests();
     let cluster = create_stopped_cluster();
     let results = check_each_table(&cluster.get_node(SERVERS[0]).data_dir);
     drop(cluster);
@@ -150,7 +142,6 @@ fn known_issue_salvage_needs_the_table_with_the_latest_catalog() {
 
 #[test]
 fn table_that_becomes_readable_during_a_salvage_still_counts_as_lost() {
-    let _guard = serialize_tests();
     let directory = tempfile::tempdir().unwrap();
     let (engine_path, saved_path) = (directory.path().join("engine"), directory.path().join("table"));
     let mut batch = WriteBatch::default();
@@ -171,7 +162,6 @@ fn table_that_becomes_readable_during_a_salvage_still_counts_as_lost() {
 
 #[test]
 fn last_copy_without_a_table_keeps_exactly_its_complete_partitions() {
-    let _guard = serialize_tests();
     let mut cluster = create_stopped_cluster();
     let directory = cluster.get_node(SERVERS[0]).data_dir.clone();
     let results = check_each_table(&directory);

@@ -19,6 +19,7 @@ use rust_rocksdb::{DB, DBPath, FileType, LiveFile, LiveFilesStorageInfoOptions, 
 use super::damage::{is_damage, is_read_damage};
 use super::shards::LEVEL_COUNT;
 use super::{convert_error, convert_io_error};
+use crate::locked_file::LockedFile;
 
 /// RocksDB ignores files whose names it does not recognize.
 const MARKER_PREFIX: &str = "committed-";
@@ -63,7 +64,7 @@ impl Prefix {
 /// The marker file of one database. It also holds the lock of the directory.
 pub(super) struct ManifestMarker {
     path: PathBuf,
-    directory: File,
+    directory: LockedFile,
     /// `None` if no release that writes the marker has opened the database.
     prefix: Option<Prefix>,
 }
@@ -71,8 +72,7 @@ pub(super) struct ManifestMarker {
 impl ManifestMarker {
     /// Locks the directory `path`, and reads its marker.
     pub fn open(path: &Path) -> io::Result<Self> {
-        let directory = File::open(path)?;
-        directory.try_lock()?;
+        let directory = LockedFile::acquire_lock(File::open(path)?)?;
         let mut prefix = None;
         for entry in fs::read_dir(path)? {
             prefix = prefix.max(Prefix::parse_marker_name(&entry?.file_name().to_string_lossy()));
