@@ -15,3 +15,5 @@ What precedes it is a correct earlier state. The new record of an incomplete sna
 
 **Review** by a second model. The first fix appended a byte to the old record without a new version. The receiver of urgent copies was killed about 90 times, 41 of them under 0.2.0.
 No restart reported damage, and the members were identical.
+
+**Review of format 4** by another model. Clusters of e7d3e26, 5d6e683 and 0822573 were killed during a copy, and twice more after the upgrade. All kept their 5,000 keys and passed `admin verify`.

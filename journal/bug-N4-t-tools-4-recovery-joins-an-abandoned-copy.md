@@ -7,3 +7,5 @@
   parts share an entry, which is the server's own condition. Otherwise the plan uses the copy alone, and announces that loss.
 - **Test:** `forced_recovery_joins_no_copy_of_an_abandoned_history`.
 - **Cost:** one or two more entry ids per reported position. A verified full member reports none.
+- **Review** by a second model, from the code. `handle_position` probes the later of the log's base and the copy's last committed entry, and `adopt_history` requires that entry.
+  `has_common_entry` compares the same entry, so it rejects no copy that could join. On real processes, two valid joins lost no key.
