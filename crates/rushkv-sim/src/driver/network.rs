@@ -75,6 +75,8 @@ pub struct Network {
     pub rules: Vec<LinkRule>,
     /// Applies to every frame, if a script has set it. A frame that it empties is lost.
     pub frame_filter: Option<FrameFilter>,
+    /// The total time by which outliers have exceeded the highest regular latency.
+    pub outlier_delay: Time,
 }
 
 impl Network {
@@ -92,6 +94,7 @@ impl Network {
             frames_in_flight: vec![Vec::new(); endpoint_count],
             rules: Vec::new(),
             frame_filter: None,
+            outlier_delay: 0,
         }
     }
 
@@ -107,7 +110,9 @@ impl Network {
 
     /// Draws the one-way latency of a small message.
     pub fn draw_latency(&mut self) -> Time {
-        draw_latency(&mut self.random, self.latency, self.tail)
+        let latency = draw_latency(&mut self.random, self.latency, self.tail);
+        self.outlier_delay = self.outlier_delay.saturating_add(latency.saturating_sub(self.latency * 3 / 2));
+        latency
     }
 
     /// Queues `byte_count` bytes at the egress of `source`, and returns when the last one arrives.

@@ -88,13 +88,21 @@ fn network_that_is_lossy_everywhere_makes_no_server_unfit() {
 
 #[test]
 fn idle_servers_exchange_no_frame_until_the_next_request() {
-    // One latency outlier on the client's link takes up to 3.15 ms, which alone exceeds the limit of the read.
+    check_idle_servers(|_| {});
+}
+
+#[test]
+fn idle_servers_answer_a_read_within_3_ms_without_latency_outliers() {
     let disable_network_outliers = |plan: &mut Plan| {
         let mut calibration = plan.hardware.get_calibration();
         calibration.network_tail.frequency = 0;
         plan.hardware.calibration = Some(calibration);
     };
-    run_adjusted_script(disable_network_outliers, |script| {
+    check_idle_servers(disable_network_outliers);
+}
+
+fn check_idle_servers(adjust_plan: impl Fn(&mut Plan)) {
+    run_adjusted_script(adjust_plan, |script| {
         let primary = script.get_primary();
         script.run_for(3_000);
         let frame_count = Rc::new(Cell::new(0));
@@ -104,8 +112,13 @@ fn idle_servers_exchange_no_frame_until_the_next_request() {
         }));
         script.assert_throughout(5_000, |script| !script.is_serving_primary(primary));
         assert_eq!(frame_count.get(), 0);
+        script.simulation.world.network.outlier_delay = 0;
+        let start_time = script.simulation.world.now;
         let read = script.submit_command("GET {s}:a");
-        assert!(script.wait_until(|script| script.is_finished(read)) <= 2);
+        script.wait_until(|script| script.is_finished(read));
+        // One outlier on the client's link takes up to 3.15 ms, which alone exceeds the limit.
+        let world = &script.simulation.world;
+        assert!(world.now - start_time < 3 * MILLISECOND + world.network.outlier_delay);
         // The manager may have confirmed the read before a delayed backup.
         script.wait_until(|script| script.is_serving_primary(primary));
         assert!(frame_count.get() >= 4);
