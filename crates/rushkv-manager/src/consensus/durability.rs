@@ -18,6 +18,7 @@ use crate::ManagerSettings;
 
 const STATE_FILE: &str = "manager-state";
 const TEMPORARY_FILE: &str = "manager-state.new";
+const DAMAGED_SUFFIX: &str = ".damaged";
 /// Version 2 lacks only some commands.
 const FORMAT_VERSION: u8 = 3;
 /// A batch occupies at least one block of the log, so small records fill it faster than their bytes show.
@@ -49,8 +50,24 @@ pub struct DurableLog {
 }
 
 impl DurableLog {
-    /// Recovers the image from `disk`, and starts a new run of the log.
+    /// Recovers the image from `disk`, and starts a new run of the log. A disk with an unreadable file counts as empty,
+    /// except for a sole manager, which has no other source of its state.
     pub fn open(
+        disk: &dyn Disk,
+        settings: &ManagerSettings,
+        random: &mut Random,
+    ) -> StorageResult<(Self, Image)> {
+        match Self::recover_image(disk, settings, random) {
+            Err(StorageError::DamagedTable(message)) if settings.managers.len() > 1 => {
+                tracing::error!("{message}; starting as an empty manager");
+                quarantine_files(disk)?;
+                Self::recover_image(disk, settings, random)
+            }
+            result => result,
+        }
+    }
+
+    fn recover_image(
         disk: &dyn Disk,
         settings: &ManagerSettings,
         random: &mut Random,
@@ -160,6 +177,20 @@ impl DurableLog {
     }
 }
 
+/// Renames the state file and each unreadable file, which the log would otherwise reuse. The state file is first, so
+/// that no crash leaves it with a part of its log.
+fn quarantine_files(disk: &dyn Disk) -> StorageResult<()> {
+    let mut files = disk.list_files()?;
+    files.sort_by_key(|(name, _)| name != STATE_FILE);
+    for (name, _) in files.iter().filter(|(name, _)| !name.ends_with(DAMAGED_SUFFIX)) {
+        if name == STATE_FILE || matches!(disk.read_file(name), Err(StorageError::DamagedTable(_))) {
+            disk.rename_file(name, &format!("{name}{DAMAGED_SUFFIX}"))?;
+            disk.sync_directory()?;
+        }
+    }
+    Ok(())
+}
+
 /// Refuses the data directory of a manager at another address, which may be part of another cluster.
 fn check_identity(image: &Image, settings: &ManagerSettings) -> StorageResult<()> {
     match (image.state.group, image.state.managers.get(&image.id)) {
@@ -242,7 +273,7 @@ fn read_state_file(disk: &dyn Disk) -> StorageResult<Option<(LogPosition, Image,
         ))),
         _ => {
             tracing::error!("{STATE_FILE} has a bad checksum; starting as an empty manager");
-            disk.rename_file(STATE_FILE, &format!("{STATE_FILE}.damaged"))?;
+            disk.rename_file(STATE_FILE, &format!("{STATE_FILE}{DAMAGED_SUFFIX}"))?;
             Ok(None)
         }
     }

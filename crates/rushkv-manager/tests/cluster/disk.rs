@@ -5,6 +5,9 @@ use std::collections::BTreeMap;
 
 use rushkv_types::storage::{Disk, StorageError, StorageResult};
 
+/// The contents of a file whose read fails, as with `EIO`.
+pub const UNREADABLE_CONTENTS: &[u8] = b"unreadable";
+
 #[derive(Clone, Default)]
 pub struct MemoryDisk(pub RefCell<BTreeMap<String, Vec<u8>>>);
 
@@ -18,7 +21,12 @@ impl Disk for MemoryDisk {
     }
 
     fn read_file(&self, name: &str) -> StorageResult<Vec<u8>> {
-        self.0.borrow().get(name).cloned().ok_or_else(|| build_missing_error(name))
+        match self.0.borrow().get(name) {
+            Some(bytes) if bytes == UNREADABLE_CONTENTS => {
+                Err(StorageError::DamagedTable(format!("cannot read {name}")))
+            }
+            bytes => bytes.cloned().ok_or_else(|| build_missing_error(name)),
+        }
     }
 
     fn write_at(&self, name: &str, offset: u64, bytes: &[u8]) -> StorageResult<()> {

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use rushkv_manager::admin::{AdminReply, AdminRequest, RebuildOptions};
 use rushkv_types::{Epoch, PartitionId};
 
-use crate::disk::MemoryDisk;
+use crate::disk::{MemoryDisk, UNREADABLE_CONTENTS};
 use crate::group::{advance_epoch, assert_error, wait_for_voters};
 use crate::harness::{Cluster, ManagerNode};
 
@@ -189,6 +189,37 @@ fn damaged_last_batches_of_a_majority_lose_no_committed_change() {
         wait_for_voters(&mut cluster, manager_count);
         assert_eq!(cluster.get_configuration(PartitionId(0)).epoch, epoch);
     }
+}
+
+#[test]
+fn manager_with_an_unreadable_file_rejoins() {
+    for prefix in ["manager-state", "log-", ""] {
+        let mut cluster = Cluster::create(5, 3, 3, 4);
+        let epoch = advance_epoch(&mut cluster);
+        let mut damaged_names = Vec::new();
+        for (name, bytes) in cluster.managers[0].disk.0.get_mut() {
+            if name.starts_with(prefix) {
+                *bytes = UNREADABLE_CONTENTS.to_vec();
+                damaged_names.push(format!("{name}.damaged"));
+            }
+        }
+        assert!(!damaged_names.is_empty());
+        for _ in 0..2 {
+            cluster.start_manager(0);
+            wait_for_followers(&mut cluster);
+        }
+        let files = cluster.managers[0].disk.0.get_mut();
+        assert!(damaged_names.iter().all(|name| files.contains_key(name)));
+        assert_eq!(cluster.get_configuration(PartitionId(0)).epoch, epoch);
+    }
+}
+
+#[test]
+#[should_panic(expected = "cannot read manager-state")]
+fn sole_manager_with_an_unreadable_file_does_not_start() {
+    let mut cluster = Cluster::create(5, 1, 3, 4);
+    cluster.managers[0].disk.0.get_mut().insert("manager-state".to_owned(), UNREADABLE_CONTENTS.to_vec());
+    cluster.start_manager(0);
 }
 
 #[test]
