@@ -42,7 +42,8 @@ const _: () = assert!(MAX_ELECTION_TICKS < MESSAGE_LIFETIME_TICKS);
 const SLOW_DISK_FACTOR: u32 = 3;
 /// A leader whose write takes this long steps down, however slow the others are. Its jobs may hang too.
 /// A follower whose reply takes this long no longer counts for the leader's majority.
-const DISK_TIMEOUT: Duration = Duration::from_secs(3);
+/// It covers three syncs of 1.5 s: the previous batch, the batch of the write, and its confirmation.
+const DISK_TIMEOUT: Duration = Duration::from_millis(4_500);
 
 /// Raft messages are dropped while this much output waits for the disk.
 const MAX_HELD_MESSAGE_COUNT: usize = 4096;

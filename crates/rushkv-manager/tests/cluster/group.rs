@@ -100,6 +100,23 @@ fn managers_with_slow_disks_keep_their_leader_and_elect_another() {
 }
 
 #[test]
+fn leader_stays_while_each_sync_takes_1400_ms() {
+    for seed in 0..6 {
+        let mut cluster = Cluster::create(seed, 3, 3, 8);
+        let leader = cluster.find_leader().unwrap();
+        cluster.managers.iter_mut().for_each(|node| node.disk_latency = Duration::from_millis(1_400));
+        for step in 0..300 {
+            // Each registration appends an entry, so some entries wait for the sync of an earlier one.
+            if step % 20 == 0 {
+                cluster.restart_server(step % 3);
+            }
+            cluster.run_for(50);
+            assert_eq!(cluster.find_leader(), Some(leader), "seed {seed}");
+        }
+    }
+}
+
+#[test]
 fn leader_whose_majority_needs_a_stalled_disk_steps_down() {
     for seed in 0..10 {
         let mut cluster = Cluster::create(seed, 5, 3, 8);
