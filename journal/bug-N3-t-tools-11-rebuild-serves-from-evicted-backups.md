@@ -34,3 +34,7 @@ While the file exists, each change of the map scans the partitions up to the fir
 that never had the removed server, and whose gone primary wrote nothing more. With the same options, any rule acts alike in both cases. Refusing both would demand `--accept-data-loss`
 for every single gone server, which only withdraws the promise. The operator alone can tell them apart, and the manual asks to count such a server in `--servers`.
 `known_issue_rebuild_without_a_map_overlooks_a_removal_that_only_a_gone_server_saw` is expected to fail.
+
+**Review** by another model, on real processes. With an emptied and refilled member, 11 of 100 keys had overwritten values before the fix, and the rebuild now refuses.
+With 3 and 5 servers, it needed no `--accept-data-loss` after the creation, a kill or a stop of all, a refill, a drain and removal, or the loss of one server.
+It also works with servers of 0.2.0, which keep no such file. The former expected failure is stricter, because it asserts the text of the refusal.
