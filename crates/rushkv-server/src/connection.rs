@@ -2,7 +2,7 @@
 
 use rushkv_resp::limits::{MAX_REQUEST_BYTES, MAX_UNAUTHENTICATED_BYTES, MAX_VALUE_BYTES};
 use rushkv_resp::{Protocol, RequestParser};
-use rushkv_types::Instant;
+use rushkv_types::{ClientFingerprint, Instant};
 
 use crate::abandoned_pops::PopState;
 use crate::clients::LARGE_TRANSFER_BYTES;
@@ -74,6 +74,8 @@ pub(crate) struct ClientDescription {
     pub name: String,
     pub library_name: String,
     pub library_version: String,
+    /// The fingerprint of the first `library_name`.
+    pub library_fingerprint: ClientFingerprint,
     pub connected_at: Instant,
     /// The estimated arrival of the latest input, and the time at which it was read.
     pub last_input_at: Instant,

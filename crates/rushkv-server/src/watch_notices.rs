@@ -137,8 +137,7 @@ fn can_lose_watches(connection: &Connection) -> bool {
 
 impl Server {
     fn compute_fingerprint(&self, connection: &Connection) -> ClientFingerprint {
-        let mut client = ClientFingerprint::default();
-        client.set_library_name(connection.description.library_name.as_bytes());
+        let mut client = connection.description.library_fingerprint;
         client.set_user_name(self.get_user_name(connection.identity).as_bytes());
         client.set_client_name(connection.description.name.as_bytes());
         client

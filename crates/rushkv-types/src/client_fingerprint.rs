@@ -14,8 +14,11 @@ pub struct ClientFingerprint {
 
 impl ClientFingerprint {
     /// Sets the library, without the suffix in parentheses that a framework may add to only one of its connections.
+    /// Only the first name counts, because a reconnect does not repeat a later one from the application.
     pub fn set_library_name(&mut self, name: &[u8]) {
-        self.library_hash = compute_crc16(name.split(|&byte| byte == b'(').next().unwrap_or_default());
+        if self.library_hash == 0 {
+            self.library_hash = compute_crc16(name.split(|&byte| byte == b'(').next().unwrap_or_default());
+        }
     }
 
     /// Sets the authenticated user.

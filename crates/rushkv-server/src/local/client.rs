@@ -184,6 +184,7 @@ pub(super) fn run_client(server: &mut Server, call: &mut Invocation<'_>) -> Comm
                 _ => return Err(format!("ERR Unrecognized option '{attribute}'").into()),
             };
             *field = parse_name(&attribute, value)?;
+            description.library_fingerprint.set_library_name(description.library_name.as_bytes());
             call.writer.write_ok();
         }
         ("info", []) => call.writer.write_verbatim(format_clients(server, |id| id == call.connection)),

@@ -131,6 +131,29 @@ fn open_and_finished_watches_cause_no_refusal() {
 }
 
 #[test]
+fn lost_watch_causes_a_refusal_if_the_application_had_replaced_the_library_name() {
+    let cluster = start_cluster_without_failover(60_000);
+    let proxy = Proxy::start(&cluster, &[]);
+    let server = cluster.list_addresses().remove(0);
+    let reply = PlainClient::connect(&server).execute_command("GET a");
+    for (address, key) in [(parse_redirect(&reply).unwrap_or(&server), "a"), (&proxy.address, "b")] {
+        let connect_ioredis = || {
+            let mut client = PlainClient::connect(address);
+            client.assert_replies(&[("CLIENT SETINFO LIB-NAME ioredis", "OK")]);
+            client
+        };
+        let mut client = connect_ioredis();
+        client.assert_replies(&[
+            ("CLIENT SETINFO LIB-NAME application", "OK"),
+            (&format!("WATCH {key}"), "OK"),
+        ]);
+        client.stream.shutdown(std::net::Shutdown::Write).unwrap();
+        assert_eq!(client.read_reply(), None);
+        assert_transaction_reply(&mut connect_ioredis(), key, REFUSAL);
+    }
+}
+
+#[test]
 fn watch_of_another_user_causes_a_refusal_only_after_its_loss() {
     let directory = tempfile::tempdir().unwrap();
     let credentials = directory.path().join("credentials").display().to_string();
