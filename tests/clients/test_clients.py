@@ -171,6 +171,15 @@ class StockClientTest(unittest.TestCase):
         self.cluster.servers[-1].stop_process(signal.SIGTERM)
         self.assertEqual(execute_request(process, ""), "[]")
 
+    @known_issue("Disconnects client")
+    def test_request_of_node_redis_survives_a_pause_of_its_primary(self) -> None:
+        process = self.start_program("node-redis-reload")
+        primary = self.cluster.find_node(execute_request(process, "address"))
+        with primary.keep_frozen():
+            self.wait_for_primaries(primary, False)
+            execute_request(process, "reload")
+        self.assertEqual(process.communicate()[0], "null\n")
+
     @known_issue("were reordered")
     def test_ioredis_keeps_the_order_of_writes_through_a_failover(self) -> None:
         process, primary = self.start_program("ioredis-order"), self.cluster.fetch_primary("numbers")
@@ -441,8 +450,45 @@ class ValkeyToolTest(unittest.TestCase):
         result = subprocess.run(command, capture_output=True, text=True, check=False)
         self.assertEqual(result.returncode, 0, result.stderr)
 
+    @known_issue("could not find node")
+    def test_benchmark_survives_the_return_of_a_server(self) -> None:
+        cluster = self.enterContext(DevCluster())
+        server, (host, port) = cluster.servers[-1], cluster.servers[0].address.split(":")
+        client = self.enterContext(Redis(host, int(port)))
+
+        def is_listed() -> bool:
+            return server.address in {
+                f"{primary[0].decode()}:{primary[1]}"
+                for _, _, primary, *_ in client.execute_command("CLUSTER", "SLOTS")  # type: ignore[no-untyped-call]
+            }
+
+        command = [
+            "valkey-benchmark",
+            "-h",
+            host,
+            "-p",
+            port,
+            "--cluster",
+            "-q",
+            "-l",
+            "-c",
+            "3",
+            "-t",
+            "get",
+        ]
+        with server.keep_stopped(signal.SIGTERM):
+            wait_until(lambda: not is_listed(), "a slot map without the stopped server")
+            process = subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True)
+            self.enterContext(process)
+            self.addCleanup(process.kill)
+            assert process.stdout is not None
+            process.stdout.readline()  # The tool has read the slot map.
+        wait_until(is_listed, "a slot map with the restarted server")
+        with contextlib.suppress(subprocess.TimeoutExpired):
+            self.fail(f"valkey-benchmark exited: {process.communicate(timeout=10)[1]}")
+
     def test_command_line_and_benchmark(self) -> None:
-        # valkey-benchmark can exit at a failover, which a loaded machine would cause with the default timeouts.
+        # With the default timeouts, a loaded machine causes failovers, and with them the two known issues above.
         options = [f"--server-option={bound}-eviction-timeout=60000" for bound in ("min", "max")]
         cluster = self.enterContext(DevCluster(options=options))
         # The `--cluster` commands visit the servers in turn, and would miss a partition that moves.

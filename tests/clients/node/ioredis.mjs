@@ -18,9 +18,21 @@ assert.equal(Number(await client.zscore('{io}:inbox', 'hello')), 1.5);
 const keys = Array.from({ length: 100 }, (_, index) => `io:session:${index}`);
 await Promise.all(keys.map((key) => client.set(key, key, 'EX', 600)));
 assert.deepEqual(await Promise.all(keys.map((key) => client.get(key))), keys);
+assert.deepEqual(new Set(await scanSharedConnections({ match: 'io:session:*' })), new Set(keys));
 const scannedKeys = [];
 for await (const page of scanPages({ match: 'io:session:*' })) scannedKeys.push(...page);
 assert.deepEqual(new Set(scannedKeys), new Set(keys));
+
+// Scans concurrently on the library's connections. It starts again only if the library closes one whose server has left the slot map.
+async function scanSharedConnections(options) {
+  const scanNode = (node) => node.scanStream(options).toArray().catch((error) => {
+    const hasSlots = client.slots.some(([address]) => address === `${node.options.host}:${node.options.port}`);
+    if (error.message !== 'Connection is closed.' || hasSlots) throw error;
+    return null;
+  });
+  const pages = await Promise.all(client.nodes('master').map(scanNode));
+  return pages.includes(null) ? scanSharedConnections(options) : pages.flat(2);
+}
 
 async function* scanPages(options) {
   for (const node of client.nodes('master')) {
