@@ -11,3 +11,15 @@
 - The first scan of the ioredis program failed in 2 of 106 starts, because the library closes its connection to a server without slots. It now uses its own connections, like the later scans, and failed in none of 281.
 - `valkey-benchmark` exited at an unknown primary in 10 of 28 runs. That test has no fault, so its cluster now has no failovers, and it no longer accepts `UNCERTAIN`. None of 38 runs failed.
 - **Open:** node-redis fails its requests in flight with `Disconnects client` when a paused server leaves the slot map. That failed 4 of 185 starts and 2 of 24 graceful stops, and none without pauses.
+  `test_request_of_node_redis_survives_a_pause_of_its_primary` is expected to fail. The library destroys the connection when it reloads the map from another server.
+  Rejected, without an implementation: listing failed servers with an empty range, because the library would then connect to dead ones and scan them. The fault tests keep their timeouts.
+
+## Review of the changed tests
+
+By another tester (a model).
+
+- **`ioredis.mjs` was weaker.** No scan ran concurrently, or on connections with earlier commands. That scan is restored beside the new one. It starts again only after `Connection is closed.` from a server
+  that has left the library's slot map. Under pauses, 41 connections closed in that way, and all 6,523 scans were complete.
+- **`test_command_line_and_benchmark` holds.** It injects no fault, and its assertions are stricter. The cause is known: the tool exits at a primary that had no slots at its start.
+  The timeouts would hide that, so `test_benchmark_survives_the_return_of_a_server` is expected to fail with the default ones, like `test_bigkeys_after_a_restart`.
+- **`backup_names_the_primary_with_moved_once_...` holds.** Its assertions are unchanged, and `supports_ask` treats both names alike. The new simulator test covers the plain name.

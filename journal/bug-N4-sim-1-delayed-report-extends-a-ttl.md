@@ -9,3 +9,6 @@
 - **Test:** the plan `delayed_report_of_a_former_time_extends_a_ttl`. The three variants failed 24 of 180 latency seeds before the fix, and none after it.
   On 0822573, this fix alone makes seed 970006120 and its shrunk plan pass.
 - **Cost:** if the first report of a peer is delayed by over 100 ms, it has its full effect only with that peer's next frame.
+- **Review** (another model, simulator only): the limit cannot expire an existing key, because expiry uses the earliest time. It can lower a new deadline only by the delay of the report, which the documented error includes.
+  120 runs moved all clocks but one back by an hour, restarted a member, and added delays or freezes. No old key expired, and no completed run had a TTL that was short only with the limit.
+  With delays of 300 ms between all members, five runs did not complete, and four without the limit.

@@ -8,3 +8,6 @@
   The proxy sends a further argument, which needs the documented upgrade order: servers before proxies.
 - **Rejected,** without an implementation: comparing users and client names after a loss, because a credentials provider can change the user at a reconnect. Comparing IP addresses, because a change of address causes half-open connections.
 - **Open** for clients with equal or absent names. The guard stays, because it prevents a lost update. **Test:** `known_issue_idle_watch_fails_a_transaction_of_a_newer_client_with_the_same_names`.
+- **Review** (another model): the guard held through failovers between servers of 0822573 and of this build, in both directions, and with proxies of both builds on new servers. The notice therefore needs no new version.
+  In the wrong upgrade order, a new proxy gets `ERR syntax error` from a server of 0822573 for each `WATCH` and write transaction of a guarded library. Release 0.2.0 has neither notices nor `WATCHES`.
+  One regression is fixed: `bug-N4-r-second-1-replaced-library-name-hides-a-lost-watch.md`.
