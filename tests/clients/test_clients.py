@@ -452,30 +452,17 @@ class ValkeyToolTest(unittest.TestCase):
 
     @known_issue("could not find node")
     def test_benchmark_survives_the_return_of_a_server(self) -> None:
-        cluster = self.enterContext(DevCluster())
+        cluster = self.enterContext(DevCluster(server_count=5))
         server, (host, port) = cluster.servers[-1], cluster.servers[0].address.split(":")
         client = self.enterContext(Redis(host, int(port)))
 
         def is_listed() -> bool:
             return server.address in {
                 f"{primary[0].decode()}:{primary[1]}"
-                for _, _, primary, *_ in client.execute_command("CLUSTER", "SLOTS")  # type: ignore[no-untyped-call]
+                for _, _, primary, *_ in client.execute_command("CLUSTER", "SLOTS")
             }
 
-        command = [
-            "valkey-benchmark",
-            "-h",
-            host,
-            "-p",
-            port,
-            "--cluster",
-            "-q",
-            "-l",
-            "-c",
-            "3",
-            "-t",
-            "get",
-        ]
+        command = ["valkey-benchmark", "-h", host, "-p", port, "--cluster", "-q", "-l", "-t", "get"]
         with server.keep_stopped(signal.SIGTERM):
             wait_until(lambda: not is_listed(), "a slot map without the stopped server")
             process = subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True)
