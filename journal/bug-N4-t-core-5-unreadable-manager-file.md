@@ -11,4 +11,5 @@ A sole manager still exits: no other manager has its state, and the error may be
 
 **Tests.** `manager_with_an_unreadable_file_rejoins`, which failed without the fix, and `sole_manager_with_an_unreadable_file_does_not_start`.
 
-**Cost.** A transient read error also discards the state. If a majority meets one at the same start, the group needs a rebuild.
+**Review** by another model. A single transient read error also discarded the state, which [a further fix](bug-N4-r-last-1-transient-read-error-of-managers.md) prevents.
+Three emptied managers formed no new cluster, and their rebuild lost no write under load. No existing test was changed.

@@ -50,13 +50,19 @@ pub struct DurableLog {
 }
 
 impl DurableLog {
-    /// Recovers the image from `disk`, and starts a new run of the log. A disk with an unreadable file counts as empty,
-    /// except for a sole manager, which has no other source of its state.
+    /// Recovers the image from `disk`, and starts a new run of the log. A disk with a file that stays unreadable
+    /// after a successful sync counts as empty, except for a sole manager, which has no other source of its state.
     pub fn open(
         disk: &dyn Disk,
         settings: &ManagerSettings,
         random: &mut Random,
     ) -> StorageResult<(Self, Image)> {
+        match Self::recover_image(disk, settings, random) {
+            Err(StorageError::DamagedTable(message)) => tracing::warn!("{message}; retrying after a sync"),
+            result => return result,
+        }
+        // An outage of the whole disk, which several managers may share, fails or delays this write.
+        write_temporary_file(disk, &[FORMAT_VERSION])?;
         match Self::recover_image(disk, settings, random) {
             Err(StorageError::DamagedTable(message)) if settings.managers.len() > 1 => {
                 tracing::error!("{message}; starting as an empty manager");
@@ -283,11 +289,15 @@ fn write_state_file(disk: &dyn Disk, position: LogPosition, image: &Image) -> St
     let mut bytes = vec![FORMAT_VERSION];
     append_value(&mut bytes, &(position, image));
     bytes.extend_from_slice(&crc32c::crc32c(&bytes).to_le_bytes());
+    write_temporary_file(disk, &bytes)?;
+    disk.rename_file(TEMPORARY_FILE, STATE_FILE)?;
+    disk.sync_directory()
+}
+
+fn write_temporary_file(disk: &dyn Disk, bytes: &[u8]) -> StorageResult<()> {
     if disk.list_files()?.iter().any(|(name, _)| name == TEMPORARY_FILE) {
         disk.remove_file(TEMPORARY_FILE)?;
     }
-    disk.write_at(TEMPORARY_FILE, 0, &bytes)?;
-    disk.sync_file(TEMPORARY_FILE)?;
-    disk.rename_file(TEMPORARY_FILE, STATE_FILE)?;
-    disk.sync_directory()
+    disk.write_at(TEMPORARY_FILE, 0, bytes)?;
+    disk.sync_file(TEMPORARY_FILE)
 }

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use rushkv_manager::admin::{AdminReply, AdminRequest, RebuildOptions};
 use rushkv_types::{Epoch, PartitionId};
 
-use crate::disk::{MemoryDisk, UNREADABLE_CONTENTS};
+use crate::disk::{MemoryDisk, OUTAGE_SUFFIX, UNREADABLE_CONTENTS};
 use crate::group::{advance_epoch, assert_error, wait_for_voters};
 use crate::harness::{Cluster, ManagerNode};
 
@@ -210,6 +210,24 @@ fn manager_with_an_unreadable_file_rejoins() {
         }
         let files = cluster.managers[0].disk.0.get_mut();
         assert!(damaged_names.iter().all(|name| files.contains_key(name)));
+        assert_eq!(cluster.get_configuration(PartitionId(0)).epoch, epoch);
+    }
+}
+
+#[test]
+fn transient_read_error_of_all_managers_loses_no_state() {
+    for prefix in ["manager-state", "log-"] {
+        let mut cluster = Cluster::create(5, 3, 3, 4);
+        let epoch = advance_epoch(&mut cluster);
+        for index in 0..3 {
+            let files = cluster.managers[index].disk.0.get_mut();
+            for (_, bytes) in files.iter_mut().filter(|(name, _)| name.starts_with(prefix)) {
+                bytes.extend_from_slice(OUTAGE_SUFFIX);
+            }
+            cluster.start_manager(index);
+            assert!(!cluster.managers[index].disk.0.get_mut().contains_key("manager-state.damaged"));
+        }
+        wait_for_followers(&mut cluster);
         assert_eq!(cluster.get_configuration(PartitionId(0)).epoch, epoch);
     }
 }
