@@ -13,3 +13,4 @@ Only a second failed read discards the state.
 
 **Limit.** Reads that fail before and after a successful sync count as a bad sector, even if they would succeed later. On a majority, that still needs a rebuild.
 To avoid it, a manager would have to keep its files until a leader admits its new id. That was not attempted.
+`known_issue_repeated_read_errors_of_a_majority_discard_its_state` is expected to fail.

@@ -233,6 +233,22 @@ fn transient_read_error_of_all_managers_loses_no_state() {
 }
 
 #[test]
+#[should_panic(expected = "no leader after the files became readable")]
+fn known_issue_repeated_read_errors_of_a_majority_discard_its_state() {
+    let mut cluster = Cluster::create(5, 3, 3, 4);
+    for index in 0..2 {
+        let files = cluster.managers[index].disk.0.get_mut();
+        let contents = files.insert("manager-state".to_owned(), UNREADABLE_CONTENTS.to_vec()).unwrap();
+        cluster.start_manager(index);
+        let files = cluster.managers[index].disk.0.get_mut();
+        *files.values_mut().find(|bytes| *bytes == UNREADABLE_CONTENTS).unwrap() = contents;
+        cluster.start_manager(index);
+    }
+    cluster.run_for(10_000);
+    assert!(cluster.find_leader().is_some(), "no leader after the files became readable");
+}
+
+#[test]
 #[should_panic(expected = "cannot read manager-state")]
 fn sole_manager_with_an_unreadable_file_does_not_start() {
     let mut cluster = Cluster::create(5, 1, 3, 4);
