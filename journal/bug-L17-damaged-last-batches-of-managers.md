@@ -26,3 +26,8 @@ The test again has its original hardware and seeds, and its limit grows only by 
 
 On real processes, with 5 trials each, a dead primary cost 39 to 58 ms (before: 33 to 53), and 202 to 255 ms with a dead manager leader (before: 221 to 246).
 A rolling upgrade of the managers from 0.2.0, with a leader and a server killed at each step, lost no write.
+
+**Review of the replaced test** by a third model: accepted. The original was wrong: at 0822573, its limit fails for seeds 201 and 487 of 600, each with over 2 ms of injected outliers.
+Now seed 2 takes 3.95 ms with 2.42 ms of outliers. Less the outliers, the slowest of 600 reads took 1.75 ms then and takes 1.70 ms now, so the read is no slower.
+Seeds, hardware and the other assertions are the original ones, and `< 3 ms` equals the former `<= 2` in whole milliseconds.
+The first test alone is looser for a read with an outlier (seeds 1 and 2), so it is as strict only together with the second.

@@ -11,3 +11,6 @@
 **Test.** `leader_stays_while_each_sync_takes_1400_ms`, which failed without the fix.
 
 **Cost.** A leader whose majority needs a stalled disk steps down 1.5 s later. If the others commit without a stalled leader, it transfers the leadership as early as before.
+
+**Review** by another model: accepted. The timeout confirms no entry or read, and no existing test was changed. On real processes, against 0822573, a failover took 0.4 s with a stalled leader's disk (before: 0.3 to 0.4),
+3.9 s with 1.2 s per sync (2.8), and 10.5 s with 1.4 s per sync and a dead manager leader (6.1). Each figure is one or two runs.

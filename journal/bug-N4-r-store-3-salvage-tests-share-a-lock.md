@@ -10,3 +10,5 @@
 The tests of the salvage run in parallel again, with their original workload and assertions. They passed 20 of 20 runs, two at a time on three cores.
 
 **Test.** `duplicated_descriptor_does_not_keep_the_lock` fails with `WouldBlock` without the unlock.
+
+**Review** by a third model: accepted. Both locks have the same owners as before, and the engine still closes its database before it unlocks. The tests lost only their mutex.
