@@ -10,7 +10,7 @@ use rushkv_types::driver::{ConnectionId, Event};
 use rushkv_types::{Duration, Instant};
 use socket2::SockRef;
 
-use crate::listener::{CLIENT_LIMIT_REPLY, Listener, Source};
+use crate::listener::{CLIENT_LIMIT_REPLY, Listener, Source, has_reserved_descriptor};
 use crate::metrics::Counters;
 use crate::security::Security;
 use crate::stream::{ReadBuffers, Stream};
@@ -128,7 +128,7 @@ impl Clients {
             |(index, listener): (usize, &mut Listener)| Some((index, listener.accept_connection()?));
         let (listener_index, (mut socket, address)) =
             self.listeners.iter_mut().enumerate().find_map(accept_connection)?;
-        if self.clients.len() >= self.max_clients {
+        if self.clients.len() >= self.max_clients || has_reserved_descriptor(&socket) {
             counters.count_event("runtime_client_refused");
             socket.write_all(CLIENT_LIMIT_REPLY).ok();
             return None;

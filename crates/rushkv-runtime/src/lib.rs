@@ -42,6 +42,7 @@ pub use idle_priority::enable_idle_priority;
 pub use lanes::SharedStorage;
 pub use listener::{
     ACCEPT_RETRY_DELAY, CLIENT_LIMIT_REPLY, DescriptorReserve, bind_listener, compute_max_clients,
+    has_reserved_descriptor,
 };
 pub use logging::LogWriter;
 pub use monitoring::serve_monitoring;

@@ -2,7 +2,7 @@
 
 use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
-use std::os::fd::{AsFd, OwnedFd};
+use std::os::fd::{AsFd, AsRawFd, OwnedFd};
 
 use anyhow::Context;
 use mio::net::{TcpListener, TcpStream};
@@ -70,6 +70,15 @@ pub fn bind_listener(address: SocketAddr) -> anyhow::Result<std::net::TcpListene
 /// Returns the number of client connections that a process with `file_limit` open files can have.
 pub fn compute_max_clients(file_limit: u64) -> usize {
     (file_limit - compute_reserved_descriptors(file_limit)) as usize
+}
+
+/// Returns whether `socket` has one of the last descriptors under the limit in effect, which no client may keep.
+///
+/// The kernel assigns the lowest free number. So a quarter of the reserve remains for storage and peers even if
+/// [`compute_max_clients`] is too high, because the limit was lowered later or other files exceed the reserve.
+pub fn has_reserved_descriptor(socket: &impl AsRawFd) -> bool {
+    let file_limit = read_file_limit();
+    socket.as_raw_fd() as u64 >= file_limit - compute_reserved_descriptors(file_limit) / 4
 }
 
 /// Returns the part of `file_limit` that is kept for peers and storage. It grows with a high limit, for large stores.
@@ -163,5 +172,26 @@ impl Listener {
             Err(_) => read_clock() + ACCEPT_RETRY_DELAY,
         };
         None
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn reserve_refuses_a_connection_only_if_descriptors_are_exhausted() {
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let mut reserve = DescriptorReserve::new(&listener);
+        for error_number in [libc::EMFILE, libc::ENFILE] {
+            let client = std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+            let mut refuse_client = |number| {
+                reserve.refuse_connection(&listener, io::Error::from_raw_os_error(number), b"refused")
+            };
+            assert_eq!(refuse_client(libc::ENOMEM).unwrap_err().raw_os_error(), Some(libc::ENOMEM));
+            refuse_client(error_number).unwrap();
+            assert_eq!(io::read_to_string(client).unwrap(), "refused");
+            assert!(reserve.0.is_some());
+        }
     }
 }

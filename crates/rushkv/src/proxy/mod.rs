@@ -37,7 +37,7 @@ use rushkv_commands::{Command, CommandError, execute_keyless_command};
 use rushkv_resp::{Reply, ReplyWriter};
 use rushkv_runtime::{
     ACCEPT_RETRY_DELAY, CLIENT_LIMIT_REPLY, DescriptorReserve, LogWriter, bind_listener, compute_max_clients,
-    raise_file_limit, serve_monitoring,
+    has_reserved_descriptor, raise_file_limit, serve_monitoring,
 };
 use socket2::{SockRef, TcpKeepalive};
 use tokio::net::{TcpListener, TcpStream};
@@ -182,13 +182,13 @@ async fn accept_connections(
     for (sender, id) in senders.iter().cycle().zip(1..) {
         let accept_stream = async { listener.accept().await?.0.into_std() };
         match accept_stream.await.map(|stream| (stream, permits.clone().try_acquire_owned())) {
-            Ok((stream, Ok(permit))) => {
+            Ok((stream, Ok(permit))) if !has_reserved_descriptor(&stream) => {
                 let message = Message::Connected(AcceptedConnection { stream, id, permit });
                 sender.send(message).await.ok().context("a thread ended")?;
                 continue;
             }
             // The connection is closed whether or not the message fits.
-            Ok((mut stream, Err(_))) => _ = std::io::Write::write(&mut stream, CLIENT_LIMIT_REPLY),
+            Ok((mut stream, _)) => _ = std::io::Write::write(&mut stream, CLIENT_LIMIT_REPLY),
             Err(error) => {
                 if reserve.refuse_connection(&listener, error, CLIENT_LIMIT_REPLY).is_err() {
                     tokio::time::sleep(ACCEPT_RETRY_DELAY).await;

@@ -29,19 +29,38 @@ fn wait_until_served(address: &str) {
     .unwrap();
 }
 
-/// Lets the process `pid` open only a few more files, fills them with connections to `address`, and checks that further
-/// clients are refused at once, that the others are served, and that the limit ends with them.
+fn count_open_files(pid: u32) -> u64 {
+    std::fs::read_dir(format!("/proc/{pid}/fd")).unwrap().count() as u64
+}
+
+/// Lets the process `pid` open only `free_count` more files, and returns its new limit.
+fn lower_file_limit(pid: u32, free_count: u64) -> u64 {
+    let file_limit = count_open_files(pid) + free_count;
+    let limit = libc::rlimit { rlim_cur: file_limit, rlim_max: file_limit };
+    // SAFETY: the pointer is that of a valid `rlimit`, and the process belongs to this test.
+    assert_eq!(unsafe { libc::prlimit(pid as i32, libc::RLIMIT_NOFILE, &limit, std::ptr::null_mut()) }, 0);
+    file_limit
+}
+
+/// Opens 60 connections to `address`, and checks that each is served or refused, and that most are refused. A late one
+/// can be served, because the process closes other files meanwhile.
+fn connect_beyond_file_limit(address: &str) -> Vec<PlainClient> {
+    let mut clients: Vec<_> = (0..60).map(|_| PlainClient::connect(address)).collect();
+    let replies = clients.iter_mut().map(|client| client.execute_command("PING"));
+    let errors: Vec<_> = replies.filter(|reply| reply != "PONG").collect();
+    assert!(errors.len() > 30, "{errors:?}");
+    errors.iter().for_each(|error| assert_eq!(error, "-ERR max number of clients reached"));
+    clients
+}
+
+/// Lets the process `pid` open only a few more files, and checks that connections to `address` cannot take them all, that
+/// further clients are refused at once, that the others are served, and that the limit ends with them.
 fn check_file_limit(pid: u32, address: &str) {
     let mut first_client = PlainClient::connect(address);
     first_client.assert_replies(&[("INCR n", "1")]);
-    let file_count = std::fs::read_dir(format!("/proc/{pid}/fd")).unwrap().count() as u64;
-    let limit = libc::rlimit { rlim_cur: file_count + 20, rlim_max: file_count + 20 };
-    // SAFETY: the pointer is that of a valid `rlimit`, and the process belongs to this test.
-    assert_eq!(unsafe { libc::prlimit(pid as i32, libc::RLIMIT_NOFILE, &limit, std::ptr::null_mut()) }, 0);
-    let mut clients: Vec<_> = (0..60).map(|_| PlainClient::connect(address)).collect();
-    for client in &mut clients[50..] {
-        assert_eq!(client.read_reply().as_deref(), Some("-ERR max number of clients reached"));
-    }
+    let file_limit = lower_file_limit(pid, 20);
+    let clients = connect_beyond_file_limit(address);
+    assert!(count_open_files(pid) < file_limit, "the clients have taken the last descriptor");
     first_client.assert_replies(&[("INCR n", "2")]);
     drop(clients);
     wait_until_served(address);
