@@ -14,5 +14,15 @@
 - **Fix:** the nine constants are defined, so only functions are missing. The errors that a function would have avoided refuse the script: those of a call, a callback and a table key.
 - **Tests:** `script_can_pass_each_constant_of_valkey_to_a_protected_call`, and four new `UNSUPPORTED_STATEMENTS`, which replace two with constants.
   The test of a missing member now reads `redis.acl_check_cmd`.
-- **Cost:** `redis.SERVER_NAME or 'redis'` is now `rushkv`. A missing function that is passed as an optional argument, as to `table.sort`, still raises no error.
+- **Cost:** `redis.SERVER_NAME or 'redis'` is now `rushkv`.
 - **Review** by a second tester (a model): the two replaced statements now succeed, and the new test of the constants covers them. The test of a missing member keeps its three cases, and is as strict.
+
+## A missing function as an optional argument gave a wrong answer
+
+- **Found by** the author of the previous fix (a model). `table.sort({'a', 'b'}, string.gfind)` used the default order, and the script kept its writes. Valkey 9.1 gives `b`, `a`.
+- **Cause:** `nil` selects the default of an optional parameter, and raises no error.
+- **Fix:** after the read of a missing function, an explicit `nil` comparator refuses the script. No other library function has an optional callback.
+- **Tests:** that statement in `UNSUPPORTED_STATEMENTS`, which failed without the fix, and `sort_uses_the_default_order_if_its_comparator_cannot_be_a_missing_function`.
+- **Cost:** a script with a feature test and an unrelated `table.sort(items, nil)` is refused. `table.sort(items)` is not.
+- **Open** for the optional parameters of a script's own functions: `decode or default` executes the same instructions as a feature test. **Test:** `known_issue_missing_function_selects_the_default_of_an_optional_parameter`.
+- **Rejected,** without an implementation: stubs that refuse the script when called. They would refuse `if cjson.encode_sparse_array then cjson.encode_sparse_array(true) end`, which runs today.

@@ -64,10 +64,14 @@ local function is_missing_member_error(message, is_uncaught)
     or find(message, "function expected", 1, true) or find(message, "table index is nil", 1, true)
 end
 
+local function refuse_missing_member()
+  refuse_script("'" .. missing_member .. "' is not supported")
+end
+
 local function describe_error(value, is_uncaught)
   local message, has_code = native.describe_error(value)
   if missing_member and type(message) == "string" and is_missing_member_error(message, is_uncaught) then
-    refuse_script("'" .. missing_member .. "' is not supported")
+    refuse_missing_member()
   end
   return message, has_code
 end
@@ -223,8 +227,13 @@ local function compare_values(left, right)
 end
 
 -- The hook counts each comparison, because a Lua function makes it.
-function table.sort(values, is_less)
-  if is_less == nil then return sort(values, compare_values) end
+function table.sort(values, ...)
+  local is_less = ...
+  if is_less == nil then
+    -- No other library function has an optional callback, for which a missing member raises no error.
+    if missing_member and select("#", ...) > 0 then refuse_missing_member() end
+    return sort(values, compare_values)
+  end
   if type(is_less) ~= "function" then return sort(values, is_less) end
   return sort(values, function(left, right) return is_less(left, right) end)
 end

@@ -39,6 +39,7 @@ pub const UNSUPPORTED_STATEMENTS: &[&str] = &[
     "pcall(table.foreachi, {1}, cjson.new)",
     "pcall(function() return {[cjson.new] = 1} end)",
     "xpcall(error, cjson.new)",
+    "table.sort({'a', 'b'}, string.gfind)",
     "table.foreach({}, type)",
     "for _ in ('a'):gfind('a') do end",
     "pairs(redis)",
@@ -114,6 +115,24 @@ fn script_that_tests_for_a_missing_member_catches_unrelated_errors() {
         let source = format!("local name = redis.acl_check_cmd or 'redis' pcall({arguments}) return name");
         assert_eq!(run_script(&mut Partition::default(), &source), "$5 redis", "{arguments}");
     }
+}
+
+#[test]
+fn sort_uses_the_default_order_if_its_comparator_cannot_be_a_missing_function() {
+    for statement in ["table.sort(items, nil)", "if not cjson.new then table.sort(items) end"] {
+        let source = format!("local items = {{2, 1}} {statement} return items");
+        assert_eq!(run_script(&mut Partition::default(), &source), "*2 :1 :2", "{statement}");
+    }
+}
+
+/// Valkey replies with 7. The default value in `decode_value` cannot be distinguished from a feature test.
+#[test]
+#[should_panic(expected = "the reply is $7 default")]
+fn known_issue_missing_function_selects_the_default_of_an_optional_parameter() {
+    let source = r"local function decode_value(text, decode) return decode and select(2, decode(text)) or 'default' end
+        return decode_value('\7', cmsgpack.unpack_one)";
+    let reply = run_script(&mut Partition::default(), source);
+    assert!(reply == ":7" || reply.ends_with("the script had no effect"), "the reply is {reply}");
 }
 
 #[test]
