@@ -51,6 +51,8 @@ pub(super) struct Usage {
     pub(super) instruction_count: u64,
     pub(super) instruction_limit: u64,
     pub(super) stop: Option<Stop>,
+    /// The run has been stopped, and mlua had no free stack slot.
+    pub(super) has_stack_error: bool,
     /// The view limits the work, because the run occupies the event loop.
     pub(super) is_inline: bool,
     /// Ends a run whose instructions are slow but allocate nothing, such as comparisons of long strings.
@@ -110,6 +112,10 @@ impl Usage {
         let result = lua.gc_collect();
         // A collection restarts the automatic collector.
         lua.gc_stop();
+        // The results of `unpack` can fill the stack frame of a tick. A later tick then collects.
+        if let Err(mlua::Error::StackError) = result {
+            return Ok(());
+        }
         self.live_bytes = lua.used_memory();
         self.charged_bytes = self.live_bytes;
         result
@@ -145,6 +151,7 @@ impl Budget {
             instruction_count: 0,
             instruction_limit,
             stop: None,
+            has_stack_error: false,
             is_inline,
             cancellation: view.get_cancellation(),
             memory_observer: view.get_memory_observer(),

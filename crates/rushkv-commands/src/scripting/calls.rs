@@ -1,5 +1,6 @@
 //! One run of a script, and the commands that it calls.
 
+use std::borrow::Borrow;
 use std::cell::RefCell;
 
 use mlua::{Function, LightUserData, Lua, LuaString, Value, Variadic};
@@ -37,6 +38,8 @@ const MIN_SPECULATIVE_INSTRUCTIONS: u64 = 32_768;
 /// A value that scripts cannot reach. A call with it and a boolean is `redis.setresp`, which selects the protocol of
 /// later replies.
 pub(super) const PROTOCOL_MARKER: LightUserData = LightUserData(std::ptr::without_provenance_mut(1));
+/// Another such value. A call with it, a table and a count takes its arguments from that table.
+pub(super) const ARGUMENT_TABLE_MARKER: LightUserData = LightUserData(std::ptr::without_provenance_mut(2));
 
 /// What the calls of a script may do.
 #[derive(Clone, Copy)]
@@ -113,6 +116,26 @@ impl Session<'_> {
         inputs: [&[&[u8]]; 2],
     ) -> Result {
         let function = interpreter.compile_script(script)?;
+        // Only a second attempt packs arguments, because a tail call of a Lua wrapper hides the line of an error.
+        match Self::run_attempt(context, interpreter, &function, permissions, inputs, false) {
+            Err(failure)
+                if !matches!(failure, Failure::Miss) && interpreter.budget.lock_usage().has_stack_error =>
+            {
+                Self::run_attempt(context, interpreter, &function, permissions, inputs, true)
+            }
+            result => result,
+        }
+    }
+
+    /// Runs `function` once. With `packs_arguments`, `redis.call` receives a long argument list as one table.
+    fn run_attempt(
+        context: &mut Context<'_>,
+        interpreter: &Interpreter,
+        function: &Function,
+        permissions: CallPermissions<'_>,
+        inputs: [&[&[u8]]; 2],
+        packs_arguments: bool,
+    ) -> Result {
         let (mut reply, mut mutations, options) =
             (Vec::new(), MutationBuffer::default(), RequestOptions::default());
         let (view, mut random) = (context.view, Random::new(context.environment.seed));
@@ -129,8 +152,9 @@ impl Session<'_> {
             abort: None,
         });
         let result = interpreter.budget.begin_run(&interpreter.lua, view);
-        let result =
-            result.and_then(|()| run_function(interpreter, function, &session, inputs, &mut context.reply));
+        let result = result.and_then(|()| {
+            run_function(interpreter, function, &session, inputs, packs_arguments, &mut context.reply)
+        });
         interpreter.lua.set_memory_limit(0).expect("the interpreter has its own allocator");
         session.into_inner().finish_run(result)?;
         context.mutations.append_mutations(&mutations);
@@ -168,15 +192,28 @@ impl Session<'_> {
 
     /// Implements `redis.call`.
     fn call_command(&mut self, lua: &Lua, values: &[Value]) -> mlua::Result<Value> {
-        if let [Value::LightUserData(PROTOCOL_MARKER), Value::Boolean(is_resp3)] = *values {
-            self.execution.reply.protocol = if is_resp3 { Protocol::Resp3 } else { Protocol::Resp2 };
-            return Ok(Value::Nil);
+        match values {
+            [Value::LightUserData(PROTOCOL_MARKER), Value::Boolean(is_resp3)] => {
+                self.execution.reply.protocol = if *is_resp3 { Protocol::Resp3 } else { Protocol::Resp2 };
+                Ok(Value::Nil)
+            }
+            [Value::LightUserData(ARGUMENT_TABLE_MARKER), Value::Table(table), Value::Integer(count)] => {
+                self.execute_values(lua, (1..=*count).map(|index| table.raw_get::<Value>(index)))
+            }
+            _ => self.execute_values(lua, values.iter().map(Ok)),
         }
+    }
+
+    fn execute_values(
+        &mut self,
+        lua: &Lua,
+        values: impl Iterator<Item = mlua::Result<impl Borrow<Value>>>,
+    ) -> mlua::Result<Value> {
         let mut bytes = std::mem::take(&mut self.argument_bytes);
         let mut ends = SmallVec::<[usize; 16]>::new();
         bytes.clear();
         for value in values {
-            append_argument(&mut bytes, value).map_err(mlua::Error::external)?;
+            append_argument(&mut bytes, value?.borrow()).map_err(mlua::Error::external)?;
             self.check_request_size(bytes.len())?;
             ends.push(bytes.len());
         }
@@ -247,16 +284,17 @@ impl Session<'_> {
 
 fn run_function(
     interpreter: &Interpreter,
-    function: Function,
+    function: &Function,
     session: &RefCell<Session<'_>>,
     inputs: [&[&[u8]]; 2],
+    packs_arguments: bool,
     reply: &mut ReplyWriter<'_>,
 ) -> mlua::Result<()> {
     let Interpreter { lua, budget, runner, .. } = interpreter;
     let [keys, values] = inputs.map(|input| convert_strings(lua, budget, input));
     let (result, error, is_resp3): (Value, Option<LuaString>, bool) = lua.scope(|scope| {
         let call = |lua: &Lua, values: Variadic<Value>| session.borrow_mut().call_command(lua, &values);
-        runner.call((function, scope.create_function(call)?, keys?, values?))
+        runner.call((function, scope.create_function(call)?, keys?, values?, packs_arguments))
     })?;
     match error {
         Some(message) => reply.write_error(&*message.as_bytes()),

@@ -26,8 +26,8 @@ pub(super) struct Interpreter {
     pub(super) lua: Lua,
     pub(super) budget: Budget,
     pub(super) random: RandomState,
-    /// Takes a compiled script, `redis.call`, `KEYS` and `ARGV`. Returns the result, or else an error message, and
-    /// whether `redis.setresp` has selected RESP3.
+    /// Takes a compiled script, `redis.call`, `KEYS`, `ARGV`, and whether to pack long argument lists into tables.
+    /// Returns the result, or else an error message, and whether `redis.setresp` has selected RESP3.
     pub(super) runner: Function,
     environment: Table,
     compiled_scripts: BTreeMap<Digest, RegistryKey>,
@@ -109,11 +109,18 @@ fn describe_error(lua: &Lua, budget: &Budget, error: Value) -> mlua::Result<(Val
     while let Some(mlua::Error::CallbackError { cause: inner_cause, .. }) = cause {
         cause = Some(inner_cause);
     }
+    let root_cause = match cause {
+        Some(mlua::Error::BadArgument { cause, .. }) => Some(&**cause),
+        cause => cause,
+    };
     // mlua holds each string or table that a native function receives on a stack of 8,000 slots.
-    if matches!(cause, Some(mlua::Error::StackError)) && !budget.may_lack_stack_memory(lua) {
-        return Err(budget.refuse_script("too many strings or tables in one call"));
+    if matches!(root_cause, Some(mlua::Error::StackError)) {
+        budget.lock_usage().has_stack_error = true;
+        if !budget.may_lack_stack_memory(lua) {
+            return Err(budget.refuse_script("too many strings or tables in one call"));
+        }
     }
-    if matches!(cause, Some(mlua::Error::MemoryError(_) | mlua::Error::StackError))
+    if matches!(root_cause, Some(mlua::Error::MemoryError(_) | mlua::Error::StackError))
         || error.as_string().is_some_and(|message| {
             *message == MEMORY_ERROR
                 || (budget.may_lack_stack_memory(lua) && is_stack_error(&message.as_bytes()))

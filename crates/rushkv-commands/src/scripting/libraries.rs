@@ -7,7 +7,7 @@ use rushkv_types::Random;
 
 use super::budget::Budget;
 use super::cache::compute_digest;
-use super::calls::PROTOCOL_MARKER;
+use super::calls::{ARGUMENT_TABLE_MARKER, PROTOCOL_MARKER};
 use super::{json, msgpack, patterns};
 
 /// The deepest nesting that `cjson` and `cmsgpack` encode or decode.
@@ -78,6 +78,7 @@ pub(super) fn create_native_functions(
     native.set("randomseed", lua.create_function(set_seed)?)?;
     native.set("charge_pattern", patterns::create_charge_function(lua, budget.clone())?)?;
     native.set("protocol_marker", PROTOCOL_MARKER)?;
+    native.set("argument_table_marker", ARGUMENT_TABLE_MARKER)?;
     native.set("cjson", json::create_library(lua, budget)?)?;
     native.set("cmsgpack", msgpack::create_library(lua, budget)?)?;
     native.set("bit", create_bit_library(lua)?)?;

@@ -10,6 +10,7 @@ local charge, charge_pattern, refuse_script = native.charge, native.charge_patte
 local find, gmatch, gsub, match, rep = string.find, string.gmatch, string.gsub, string.match, string.rep
 
 local REFERENCE_TYPES = { table = true, ["function"] = true, userdata = true }
+local MAX_DIRECT_ARGUMENT_COUNT = 4096
 
 -- What Redis 8.8 or Valkey 9.1 has, and this environment lacks. A script that needs it has no effect.
 -- A library lacks only functions, because the use of a nil constant cannot be detected.
@@ -358,7 +359,17 @@ for library_name in next, MISSING_MEMBERS do
   setmetatable(libraries[library_name], { __index = library_name == "_G" and read_absent_global or read_absent_member })
 end
 
-local function run_script(script, call, keys, arguments)
+-- Returns a function that passes a long argument list to `call` as one table, which needs only one of mlua's 8,000 slots.
+local function wrap_call(call)
+  return function(...)
+    local argument_count = select("#", ...)
+    if argument_count <= MAX_DIRECT_ARGUMENT_COUNT then return call(...) end
+    return call(native.argument_table_marker, { ... }, argument_count)
+  end
+end
+
+local function run_script(script, call, keys, arguments, packs_arguments)
+  if packs_arguments then call = wrap_call(call) end
   object_ids, object_count, is_resp3, error_line, missing_member = nil, 0, false, nil, nil
   redis.call, globals.KEYS, globals.ARGV = call, keys, arguments
   local is_successful, result = xpcall(script, record_error_line)

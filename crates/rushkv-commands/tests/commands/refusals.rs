@@ -197,10 +197,49 @@ fn unpack_returns_as_many_values_as_in_redis() {
 }
 
 #[test]
-#[should_panic(expected = "too many strings or tables in one call; the script had no effect")]
-fn known_issue_call_with_7_999_strings_is_refused() {
-    let source = "local items = {} for i = 1, 7999 do items[i] = 'v' end return redis.call('RPUSH', KEYS[1], unpack(items))";
-    assert_eq!(run_script(&mut Partition::default(), source), ":7999");
+fn call_accepts_as_many_strings_as_unpack_returns() {
+    for item_count in 7975..8000 {
+        let cases = [
+            ("return redis.call('RPUSH', '{t}a', unpack(items))", format!(":{item_count}")),
+            ("return redis.pcall('RPUSH', '{t}a', 'a', 'b', unpack(items))", format!(":{}", item_count + 2)),
+            ("return #redis.call('HMGET', '{t}a', unpack(items))", format!(":{item_count}")),
+            ("redis.setresp(3) return type(redis.call('HMGET', '{t}a', unpack(items))[1])", "$3 nil".into()),
+            ("return redis.pcall('SADD', '{t}counter', unpack(items)).err:sub(1, 9)", "$9 WRONGTYPE".into()),
+            (
+                "return redis.pcall('RPUSH', '{t}a', unpack(items, 4, #items + 1))",
+                "-ERR Command arguments must be strings or integers".into(),
+            ),
+        ];
+        for ((statement, expected), is_cold) in cases.iter().flat_map(|case| [(case, false), (case, true)]) {
+            let source = format!(
+                "redis.call('INCR', '{{t}}counter') local items = {{}} for i = 1, {item_count} do items[i] = 'v' end {statement}"
+            );
+            let mut partition = create_queue(is_cold);
+            assert_eq!(run_script(&mut partition, &source), *expected, "{source}");
+            partition.check_script(&[("GET {t}counter", "$1 1")]);
+        }
+    }
+}
+
+/// `padding_count` shifts the hook to each instruction, including the one at which the results of `unpack` fill the stack.
+#[test]
+fn garbage_collection_that_is_due_at_a_full_stack_does_not_refuse_the_script() {
+    for (garbage_kib, padding_count) in (0..12).flat_map(|step| (0..32).map(move |count| (step * 32, count)))
+    {
+        let source = format!(
+            "local items = {{}} for i = 1, 7999 do items[i] = 'v' end
+            local garbage = ('x'):rep(1024):rep({garbage_kib}) for _ = 1, {padding_count} do end
+            return #redis.call('HMGET', KEYS[1], unpack(items))"
+        );
+        assert_eq!(run_script(&mut Partition::default(), &source), ":7999", "{source}");
+    }
+}
+
+#[test]
+fn library_function_with_too_many_strings_refuses_the_script() {
+    let source = "local items = {} for i = 1, 7999 do items[i] = '1' end return bit.bor(unpack(items))";
+    let expected = "-ERR too many strings or tables in one call; the script had no effect";
+    assert_eq!(run_script(&mut Partition::default(), source), expected);
 }
 
 #[test]
