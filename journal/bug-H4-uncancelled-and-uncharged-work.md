@@ -13,3 +13,5 @@
   `reads_of_a_key_that_the_transaction_has_created_count_as_work`.
 - **Cost:** transactions and scripts that read their own writes move to a job sooner. The reported transaction of 30,000 `ZCOUNT` visits 450
   million members, so it now ends at the hold timeout of 4 s instead of stopping the server.
+- **Open:** that timeout. On a loaded machine, 10,000 pairs of `ZADD` and `ZCOUNT` took 0.9 s and 20,000 took 2.6 s. 30,000 and 60,000 got `TIMEDOUT` after 4.1 s, and left no key.
+  A logarithmic count needs an order-statistic index, and so a new stored format. That was not attempted. **Test:** `known_issue_zcount_reads_every_member_of_its_range`.
