@@ -14,3 +14,6 @@ Only a second failed read discards the state.
 **Limit.** Reads that fail before and after a successful sync count as a bad sector, even if they would succeed later. On a majority, that still needs a rebuild.
 To avoid it, a manager would have to keep its files until a leader admits its new id. That was not attempted.
 `known_issue_repeated_read_errors_of_a_majority_discard_its_state` is expected to fail.
+
+**Review** by another model: correct, and no existing test was changed. Under load on real processes, three managers kept their state after one `EIO` from the log or the state file, and after failed reads and syncs.
+One manager with repeated read errors rejoined as an empty one. No write was lost. An earlier build needed a rebuild after one `EIO` on two managers.
