@@ -36,7 +36,8 @@ fn parse_report(output: &Output, expects_success: bool) -> Value {
 
 #[test]
 fn both_protocols_validate_replies() {
-    let cluster = TestCluster::start(3);
+    let cluster =
+        TestCluster::start_without_failover(ClusterSettings { server_count: 3, ..Default::default() });
     let run_bench = |arguments| create_bench_command(&cluster, arguments).output().unwrap();
     let report = parse_report(&run_bench("--duration 0.3 --preloaded"), false);
     assert!(report["wrong_count"].as_u64().unwrap() > 0, "missing keys were not detected");
@@ -56,7 +57,7 @@ fn both_protocols_validate_replies() {
 #[test]
 fn application_keys_are_never_touched() {
     let settings = ClusterSettings { server_count: 3, partition_count: 1, ..ClusterSettings::default() };
-    let cluster = TestCluster::start_with_settings(settings);
+    let cluster = TestCluster::start_without_failover(settings);
     let connect_primary = || PlainClient::connect(&cluster.fetch_status().unwrap().partitions[0].primary);
     connect_primary().assert_replies(&[("SET sessions:1 token", "OK"), ("SET profiles:0 name", "OK")]);
     let mut command = create_bench_command(&cluster, "--duration 0.5 --preload --history-rate 200");

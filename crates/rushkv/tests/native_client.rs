@@ -10,7 +10,9 @@ use rushkv_resp::native::{self, Call, ServerFrame};
 use rushkv_types::{compute_slot, get_partition};
 use tokio::task::JoinSet;
 
-use self::common::{ClusterSettings, PlainClient, Role, TIMEOUT, TestCluster, wait_until};
+use self::common::{
+    ClusterSettings, PlainClient, Role, TIMEOUT, TestCluster, wait_until, wait_until_stopped,
+};
 
 #[tokio::test]
 async fn commands_and_transactions_report_versions_and_errors() {
@@ -121,21 +123,16 @@ async fn a_write_larger_than_a_checkpoint_survives_a_restart_of_all_servers() {
 
 #[tokio::test]
 async fn backup_answers_reads_of_a_frozen_primary_that_is_not_replaced() {
-    let extra_arguments =
-        ["min", "max"].map(|bound| format!("--server-option={bound}-eviction-timeout=60000")).to_vec();
-    let settings = ClusterSettings {
-        server_count: 3,
-        partition_count: 1,
-        extra_arguments,
-        ..ClusterSettings::default()
-    };
-    let cluster = TestCluster::start_with_settings(settings);
+    let settings = ClusterSettings { server_count: 3, partition_count: 1, ..ClusterSettings::default() };
+    let cluster = TestCluster::start_without_failover(settings);
     let client = Client::new(ClientConfig::new(cluster.list_addresses()));
     client.execute_command(&["SET", "key", "value"]).await.unwrap();
     // A later entry tells the backups that the first one has committed.
     client.execute_command(&["SET", "other", "value"]).await.unwrap();
     let primary = cluster.fetch_status().unwrap().partitions[0].primary.clone();
-    cluster.freeze_node(&cluster.find_node(&primary).unwrap()).unwrap();
+    let primary_name = cluster.find_node(&primary).unwrap();
+    cluster.freeze_node(&primary_name).unwrap();
+    wait_until_stopped(cluster.get_node(&primary_name).pid);
     let mut reads = JoinSet::new();
     let result = loop {
         let client = client.clone();
@@ -151,11 +148,8 @@ async fn backup_answers_reads_of_a_frozen_primary_that_is_not_replaced() {
 #[tokio::test]
 async fn writes_behind_a_long_script_do_not_pause_the_connection_of_other_partitions() {
     // Both partitions must keep their primary.
-    let extra_arguments =
-        ["min", "max"].map(|bound| format!("--server-option={bound}-eviction-timeout=60000")).to_vec();
-    let settings = ClusterSettings { server_count: 3, extra_arguments, ..ClusterSettings::default() };
-    let cluster = TestCluster::start_with_settings(settings);
-    cluster.run_admin(&["balance", "pause"]).unwrap();
+    let settings = ClusterSettings { server_count: 3, ..ClusterSettings::default() };
+    let cluster = TestCluster::start_without_failover(settings);
     let partitions = cluster.fetch_status().unwrap().partitions;
     let find_partition =
         |key: &str| get_partition(compute_slot(key.as_bytes()), partitions.len() as u32).to_index();
@@ -250,7 +244,7 @@ async fn blocking_pop_outlasts_the_call_timeout_and_a_dropped_one_takes_no_item(
 #[test]
 fn server_reports_the_progress_of_an_incomplete_call() {
     let settings = ClusterSettings { server_count: 3, partition_count: 1, ..ClusterSettings::default() };
-    let cluster = TestCluster::start_with_settings(settings);
+    let cluster = TestCluster::start_without_failover(settings);
     let mut client = PlainClient::connect(&cluster.list_addresses()[0]);
     client.execute_command("RKV.NATIVE 1").parse::<u64>().unwrap();
     let (mut call, mut input) = (Vec::new(), [0; 1024]);

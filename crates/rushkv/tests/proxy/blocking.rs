@@ -7,16 +7,18 @@ use std::time::Duration;
 
 use anyhow::ensure;
 
-use crate::common::{ClusterSettings, PlainClient, Role, TIMEOUT, TestCluster, wait_until};
+use crate::common::{
+    ClusterSettings, PlainClient, Role, TIMEOUT, TestCluster, wait_until, wait_until_stopped,
+};
 use crate::mock_server::start_mock_cluster;
-use crate::support::{Proxy, wait_until_stopped};
+use crate::support::Proxy;
+
+fn create_settings() -> ClusterSettings {
+    ClusterSettings { server_count: 4, partition_count: 1, ..ClusterSettings::default() }
+}
 
 fn start_cluster() -> TestCluster {
-    TestCluster::start_with_settings(ClusterSettings {
-        server_count: 4,
-        partition_count: 1,
-        ..ClusterSettings::default()
-    })
+    TestCluster::start_without_failover(create_settings())
 }
 
 fn find_primary(cluster: &TestCluster) -> String {
@@ -74,7 +76,7 @@ fn commands_behind_the_wait_of_a_client_that_leaves_take_no_item() {
 
 #[test]
 fn pop_that_waits_for_the_cluster_is_not_sent_after_its_client_has_left() {
-    let mut cluster = start_cluster();
+    let mut cluster = TestCluster::start_with_settings(create_settings());
     Proxy::start(&cluster, &[]).connect().assert_replies(&[("RPUSH jobs a", "1")]);
     let servers = cluster.list_nodes(Role::Server);
     cluster.kill_nodes(&servers).unwrap();
@@ -90,7 +92,7 @@ fn pop_that_waits_for_the_cluster_is_not_sent_after_its_client_has_left() {
 
 #[test]
 fn first_wait_finds_the_cluster_after_the_configured_server_has_left() {
-    let mut cluster = start_cluster();
+    let mut cluster = TestCluster::start_with_settings(create_settings());
     let primary = find_primary(&cluster);
     let seed = cluster.list_addresses().into_iter().find(|address| *address != primary).unwrap();
     let proxy = Proxy::start_at(&seed);
@@ -126,7 +128,7 @@ fn wait_without_a_reply_ends_at_the_timeout_with_a_test_of_the_keys() {
 fn consumers_get_each_item_of_a_script_once_while_primaries_die_and_freeze() {
     const CONSUMER_COUNT: usize = 4;
     const ITEMS_PER_PHASE: usize = 300;
-    let mut cluster = start_cluster();
+    let mut cluster = TestCluster::start_with_settings(create_settings());
     let proxy = Proxy::start(&cluster, &[]);
     let consume_items = |mut client: PlainClient| {
         std::iter::repeat_with(|| client.execute_command("BLPOP {q}jobs 0"))
@@ -249,14 +251,11 @@ fn client_that_ends_its_input_under_backpressure_takes_no_item() {
 
 /// Starts a cluster whose primary keeps its role during a freeze.
 pub fn start_cluster_without_failover(late_write_timeout_ms: u32) -> TestCluster {
-    TestCluster::start_with_settings(create_settings_without_failover(late_write_timeout_ms))
+    TestCluster::start_without_failover(create_late_write_settings(late_write_timeout_ms))
 }
 
-pub fn create_settings_without_failover(late_write_timeout_ms: u32) -> ClusterSettings {
-    let extra_arguments =
-        [("min-eviction", 60_000), ("max-eviction", 60_000), ("late-write", late_write_timeout_ms)]
-            .map(|(name, value)| format!("--server-option={name}-timeout={value}"))
-            .to_vec();
+pub fn create_late_write_settings(late_write_timeout_ms: u32) -> ClusterSettings {
+    let extra_arguments = vec![format!("--server-option=late-write-timeout={late_write_timeout_ms}")];
     ClusterSettings { server_count: 3, partition_count: 1, extra_arguments, ..ClusterSettings::default() }
 }
 
@@ -269,8 +268,7 @@ fn pop_that_a_frozen_server_holds_takes_no_item_after_its_client_has_left() {
     closed.assert_replies(&[("RPUSH jobs a a", "2"), ("BLPOP jobs 0", "[jobs a]")]);
     let name = cluster.find_node(&find_primary(&cluster)).unwrap();
     cluster.freeze_node(&name).unwrap();
-    // The signal stops the threads asynchronously.
-    std::thread::sleep(Duration::from_millis(250));
+    wait_until_stopped(cluster.get_node(&name).pid);
     closed.stream.write_all(b"BLPOP jobs 0\r\n").unwrap();
     closed.stream.shutdown(std::net::Shutdown::Write).unwrap();
     // After 1 s the proxy would close its connection to the server.

@@ -2,8 +2,10 @@
 
 use std::process::Command;
 
-use crate::blocking::{create_settings_without_failover, start_cluster_without_failover};
-use crate::common::{BINARY, Cluster, PlainClient, TestCluster, parse_redirect};
+use crate::blocking::{create_late_write_settings, start_cluster_without_failover};
+use crate::common::{
+    BINARY, Cluster, PlainClient, TestCluster, create_memory_directory, disable_failover, parse_redirect,
+};
 use crate::support::Proxy;
 
 const REFUSAL: &str = "-UNCERTAIN the transaction may have lost a WATCH";
@@ -155,7 +157,7 @@ fn lost_watch_causes_a_refusal_if_the_application_had_replaced_the_library_name(
 
 #[test]
 fn watch_of_another_user_causes_a_refusal_only_after_its_loss() {
-    let directory = tempfile::tempdir().unwrap();
+    let directory = create_memory_directory();
     let credentials = directory.path().join("credentials").display().to_string();
     for arguments in [
         vec!["create", &credentials, "--plaintext"],
@@ -164,7 +166,7 @@ fn watch_of_another_user_causes_a_refusal_only_after_its_loss() {
         assert!(Command::new(BINARY).arg("credentials").args(arguments).output().unwrap().status.success());
     }
     // A new primary would count the open watch as lost.
-    let mut settings = create_settings_without_failover(60_000);
+    let mut settings = disable_failover(create_late_write_settings(60_000));
     settings.extra_arguments.push(format!("--credentials={credentials}"));
     let cluster = Cluster::start(BINARY.as_ref(), &directory.path().join("cluster"), settings).unwrap();
     let proxy = Proxy::start(&cluster, &["--plaintext", "--credentials", &format!("{credentials}/node")]);

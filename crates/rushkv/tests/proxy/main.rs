@@ -120,7 +120,8 @@ fn transactions_are_atomic_or_refused() {
 
 #[test]
 fn watch_detects_a_key_that_is_created_and_deleted() {
-    let cluster = TestCluster::start(3);
+    let cluster =
+        TestCluster::start_without_failover(ClusterSettings { server_count: 3, ..Default::default() });
     let proxy = Proxy::start(&cluster, &[]);
     let (mut client, mut other_client) = (proxy.connect(), proxy.connect());
     let acquire_lock = |expected| [("MULTI", "OK"), ("SET {u}:lock 1", "QUEUED"), ("EXEC", expected)];
@@ -129,7 +130,6 @@ fn watch_detects_a_key_that_is_created_and_deleted() {
     client.assert_replies(&[("WATCH {u}:other", "OK")]);
     client.assert_replies(&acquire_lock("nil"));
     // Neither an earlier deletion nor that of another key is a conflict.
-    cluster.run_admin(&["balance", "pause"]).unwrap();
     client.assert_replies(&[("WATCH {u}:lock", "OK")]);
     other_client.assert_replies(&[("SET {u}:other 2", "OK"), ("DEL {u}:other", "1")]);
     client.assert_replies(&acquire_lock("[OK]"));

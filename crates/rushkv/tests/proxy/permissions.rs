@@ -3,8 +3,8 @@
 use std::process::Command;
 use std::time::Duration;
 
-use crate::common::{BINARY, Cluster, ClusterSettings, Role};
-use crate::support::{Proxy, wait_until_stopped};
+use crate::common::{BINARY, Cluster, ClusterSettings, Role, wait_until_stopped};
+use crate::support::Proxy;
 
 /// Returns the replies to `GET a:K`, `INCR a:K` and a transaction with `INCR b:K`, for 30 slots, while a primary is frozen.
 fn execute_pipeline_during_failover(role: &str) -> Vec<String> {

@@ -4,7 +4,7 @@ use std::io::Write;
 use std::net::Shutdown;
 use std::time::Duration;
 
-use crate::common::{PlainClient, TIMEOUT, TestCluster, wait_until};
+use crate::common::{ClusterSettings, PlainClient, TIMEOUT, TestCluster, wait_until};
 use crate::mock_server::start_mock_cluster;
 use crate::support::Proxy;
 
@@ -113,8 +113,8 @@ fn half_closed_connection_loses_no_command_or_reply() {
 
 #[test]
 fn watch_ignores_a_deletion_earlier_in_its_pipeline() {
-    let cluster = TestCluster::start(3);
-    cluster.run_admin(&["balance", "pause"]).unwrap();
+    let cluster =
+        TestCluster::start_without_failover(ClusterSettings { server_count: 3, ..Default::default() });
     let proxy = Proxy::start(&cluster, &[]);
     let commands = [
         "SET {u}:lock 1",

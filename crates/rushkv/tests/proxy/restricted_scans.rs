@@ -5,7 +5,9 @@ use std::process::Command;
 
 use tempfile::TempDir;
 
-use crate::common::{BINARY, Cluster, ClusterSettings, PlainClient, Role, parse_redirect};
+use crate::common::{
+    BINARY, Cluster, ClusterSettings, PlainClient, Role, create_memory_directory, parse_redirect,
+};
 use crate::fetch_page;
 use crate::support::Proxy;
 
@@ -19,7 +21,7 @@ struct Fixture {
 
 impl Fixture {
     fn start_cluster(server_count: u16) -> Self {
-        let directory = tempfile::tempdir().unwrap();
+        let directory = create_memory_directory();
         let credentials = directory.path().join("credentials").display().to_string();
         for arguments in [
             vec!["create", &credentials, "--plaintext"],

@@ -20,7 +20,7 @@ fn count_server_reads(cluster: &Cluster) -> u64 {
 fn scan_reads_empty_partitions_in_parallel() {
     let settings =
         ClusterSettings { server_count: 3, partition_count: PARTITION_COUNT, ..ClusterSettings::default() };
-    let cluster = TestCluster::start_with_settings(settings);
+    let cluster = TestCluster::start_without_failover(settings);
     let proxy = Proxy::start(&cluster, &[]);
     let mut client = proxy.connect();
     let mut keys = (0..).map(|index| format!("key{index}"));

@@ -7,7 +7,7 @@ use std::process::{Child, Command, Stdio};
 
 use socket2::{Domain, Socket, Type};
 
-use crate::common::{BINARY, Cluster, PlainClient, TIMEOUT, wait_until};
+use crate::common::{BINARY, Cluster, PlainClient, wait_until_stopped};
 
 /// A running proxy. Dropping it ends the process.
 pub struct Proxy {
@@ -59,18 +59,6 @@ impl Proxy {
     pub fn connect(&self) -> PlainClient {
         PlainClient::connect(&self.address)
     }
-}
-
-/// Waits until `SIGSTOP` has stopped all threads of the process `pid`.
-pub fn wait_until_stopped(pid: u32) {
-    wait_until(TIMEOUT, || {
-        for entry in std::fs::read_dir(format!("/proc/{pid}/task"))? {
-            let status = std::fs::read_to_string(entry?.path().join("status"))?;
-            anyhow::ensure!(status.contains("State:\tT"), "a thread of process {pid} is not stopped");
-        }
-        Ok(())
-    })
-    .unwrap();
 }
 
 /// Returns the most resident bytes that the process `pid` has had.

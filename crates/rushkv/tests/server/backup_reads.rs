@@ -7,11 +7,7 @@ use rushkv_resp::native::{self, Call, ReadMode, ServerFrame};
 
 use crate::common::{Cluster, PlainClient};
 use crate::reconfiguration::list_other_servers;
-use crate::{fetch_info_field, find_primary, start_single_partition_cluster};
-
-/// No failover or eviction happens while a test runs.
-const LONG_TIMEOUTS: [&str; 2] =
-    ["--server-option=min-eviction-timeout=60000", "--server-option=max-eviction-timeout=60000"];
+use crate::{fetch_info_field, find_primary, start_cluster_without_failover, start_single_partition_cluster};
 
 fn find_backups(cluster: &Cluster, primary: &str) -> Vec<String> {
     list_other_servers(cluster, primary).iter().map(|name| cluster.get_node(name).address.clone()).collect()
@@ -43,7 +39,7 @@ fn execute_call(address: &str, read_mode: ReadMode, arguments: &[&str]) -> Strin
 
 #[test]
 fn backup_answers_with_the_latest_write_also_while_its_primary_is_frozen() {
-    let cluster = start_single_partition_cluster(&LONG_TIMEOUTS);
+    let cluster = start_cluster_without_failover();
     let primary = find_primary(&cluster);
     let backup = &find_backups(&cluster, &primary)[0];
     let (mut writer, mut reader) = (PlainClient::connect(&primary), PlainClient::connect(backup));
@@ -72,7 +68,7 @@ fn backup_answers_with_the_latest_write_also_while_its_primary_is_frozen() {
 
 #[test]
 fn backup_names_the_primary_with_moved_once_and_then_sends_its_reads_there_with_ask() {
-    let cluster = start_single_partition_cluster(&LONG_TIMEOUTS);
+    let cluster = start_cluster_without_failover();
     let primary = find_primary(&cluster);
     let mut reader = PlainClient::connect(&find_backups(&cluster, &primary)[0]);
     let script = "EVAL_RO return(1) 1 key";
@@ -90,7 +86,7 @@ fn backup_names_the_primary_with_moved_once_and_then_sends_its_reads_there_with_
 
 #[test]
 fn backup_sends_no_ask_to_ioredis_or_an_unnamed_library() {
-    let cluster = start_single_partition_cluster(&LONG_TIMEOUTS);
+    let cluster = start_cluster_without_failover();
     let mut reader = PlainClient::connect(&find_backups(&cluster, &find_primary(&cluster))[0]);
     for command in ["READONLY", "CLIENT SETINFO LIB-NAME ioredis"] {
         reader.assert_replies(&[(command, "OK")]);

@@ -4,7 +4,7 @@ use std::io::Write;
 
 use crate::common::PlainClient;
 use crate::reconfiguration::{execute_with_retries, list_other_servers, wait_for_parked_requests};
-use crate::{find_primary, parse_redirect, start_single_partition_cluster};
+use crate::{find_primary, parse_redirect, start_cluster_without_failover, start_single_partition_cluster};
 
 /// Sends `commands` on a new connection, and waits until the server has `parked_count` parked requests.
 fn block_client(address: &str, commands: &str, parked_count: u64) -> PlainClient {
@@ -16,7 +16,7 @@ fn block_client(address: &str, commands: &str, parked_count: u64) -> PlainClient
 
 #[test]
 fn pushes_serve_blocked_clients_in_the_order_of_their_arrival() {
-    let cluster = start_single_partition_cluster(&[]);
+    let cluster = start_cluster_without_failover();
     let primary = find_primary(&cluster);
     let mut producer = PlainClient::connect(&primary);
     let mut first = block_client(&primary, "BLPOP {q}other {q}jobs 0\r\nSET later 1", 1);

@@ -2,7 +2,7 @@
 
 use anyhow::ensure;
 
-use crate::common::{PlainClient, Role, TIMEOUT, TestCluster, wait_until};
+use crate::common::{ClusterSettings, PlainClient, Role, TIMEOUT, TestCluster, wait_until};
 
 /// Sends `command` to the servers in turn until a reply starts with `expected_prefix`.
 fn wait_for_any_reply(cluster: &TestCluster, command: &str, expected_prefix: &str) {
@@ -17,7 +17,7 @@ fn wait_for_any_reply(cluster: &TestCluster, command: &str, expected_prefix: &st
 
 #[test]
 fn a_full_disk_of_any_member_refuses_only_writes_that_add_data() {
-    let cluster = TestCluster::start(3);
+    let cluster = TestCluster::start_in_memory(ClusterSettings { server_count: 3, ..Default::default() });
     for name in cluster.list_nodes(Role::Server) {
         wait_for_any_reply(&cluster, "SET key value", "OK");
         let once_command = format!("RKV.ONCE {{key}}{name} id INCR {{key}}{name}");

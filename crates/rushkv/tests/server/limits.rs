@@ -7,7 +7,7 @@ use anyhow::ensure;
 use rushkv_resp::encode_request;
 
 use crate::common::{PlainClient, TIMEOUT, wait_until};
-use crate::{fetch_info_field, find_primary, start_single_partition_cluster};
+use crate::{fetch_info_field, find_primary, start_cluster_without_failover, start_single_partition_cluster};
 
 fn execute_binary_command(client: &mut PlainClient, arguments: &[&[u8]]) -> String {
     let mut request = Vec::new();
@@ -18,7 +18,7 @@ fn execute_binary_command(client: &mut PlainClient, arguments: &[&[u8]]) -> Stri
 
 #[test]
 fn malformed_input_closes_only_its_connection() {
-    let cluster = start_single_partition_cluster(&[]);
+    let cluster = start_cluster_without_failover();
     let primary = find_primary(&cluster);
     let mut other_client = PlainClient::connect(&primary);
     let malformed_inputs = ["*1\r\n#\r\n", "*x\r\n", "*1\r\n$-5\r\n", "GET \"key\r\n", "POST / HTTP/1.1\r\n"];
@@ -40,7 +40,7 @@ fn malformed_input_closes_only_its_connection() {
 
 #[test]
 fn oversized_requests_are_refused_and_the_connection_stays_usable() {
-    let cluster = start_single_partition_cluster(&[]);
+    let cluster = start_cluster_without_failover();
     let client = &mut PlainClient::connect(&find_primary(&cluster));
     let bytes = vec![b'x'; 33 << 20];
     let largest_value = &bytes[..8 << 20];
@@ -65,7 +65,7 @@ fn oversized_requests_are_refused_and_the_connection_stays_usable() {
 
 #[test]
 fn client_that_never_reads_holds_bounded_memory() {
-    let cluster = start_single_partition_cluster(&[]);
+    let cluster = start_cluster_without_failover();
     let primary = find_primary(&cluster);
     let (mut client, mut silent_client) = (PlainClient::connect(&primary), PlainClient::connect(&primary));
     assert_eq!(execute_binary_command(&mut client, &[b"SET", b"k", &[b'x'; 100_000]]), "OK");
@@ -88,7 +88,7 @@ fn client_that_never_reads_holds_bounded_memory() {
 
 #[test]
 fn pipeline_larger_than_the_socket_buffers_completes_without_concurrent_reading() {
-    let cluster = start_single_partition_cluster(&[]);
+    let cluster = start_cluster_without_failover();
     let mut client = PlainClient::connect(&find_primary(&cluster));
     let (key, value) = ("k".repeat(1000), "v".repeat(2000));
     client.assert_replies(&[(&format!("SET {key} {value}"), "OK")]);
@@ -98,7 +98,7 @@ fn pipeline_larger_than_the_socket_buffers_completes_without_concurrent_reading(
 
 #[test]
 fn concurrent_large_transfers_queue_instead_of_exhausting_memory() {
-    let cluster = start_single_partition_cluster(&[]);
+    let cluster = start_cluster_without_failover();
     let (primary, value) = (&find_primary(&cluster), &vec![b'x'; 8 << 20]);
     // Together the clients send, and then request, twice the 128 MiB that client buffers may hold.
     let clients: Vec<_> = (0..32).map(|_| PlainClient::connect(primary)).collect();
@@ -121,7 +121,7 @@ fn concurrent_large_transfers_queue_instead_of_exhausting_memory() {
 
 #[test]
 fn stalled_large_requests_are_closed_when_another_one_waits() {
-    let cluster = start_single_partition_cluster(&[]);
+    let cluster = start_cluster_without_failover();
     let primary = find_primary(&cluster);
     let mut client = PlainClient::connect(&primary);
     let value = "x".repeat(300_000);
@@ -145,7 +145,17 @@ fn stalled_large_requests_are_closed_when_another_one_waits() {
 fn connections_beyond_the_limit_are_refused() {
     let cluster = start_single_partition_cluster(&["--server-option=max-clients=20"]);
     let address = cluster.list_addresses().remove(0);
-    let mut clients: Vec<_> = (0..21).map(|_| PlainClient::connect(&address)).collect();
+    let mut clients = vec![PlainClient::connect(&address)];
+    wait_until(TIMEOUT, || {
+        let client_count = fetch_info_field(&mut clients[0], "connected_clients");
+        ensure!(
+            client_count == 1,
+            "connected_clients is {client_count} after the exit of `admin`, expected 1"
+        );
+        Ok(())
+    })
+    .unwrap();
+    clients.extend((0..20).map(|_| PlainClient::connect(&address)));
     assert_eq!(clients[20].read_reply().unwrap(), "-ERR max number of clients reached");
     clients[0].assert_replies(&[("PING", "PONG")]);
 }

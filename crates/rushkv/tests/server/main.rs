@@ -22,7 +22,12 @@ fn create_single_partition_settings(extra_arguments: &[&str]) -> ClusterSettings
 }
 
 fn start_single_partition_cluster(extra_arguments: &[&str]) -> TestCluster {
-    TestCluster::start_with_settings(create_single_partition_settings(extra_arguments))
+    TestCluster::start_in_memory(create_single_partition_settings(extra_arguments))
+}
+
+/// Starts a single-partition cluster whose primary and backups do not change.
+fn start_cluster_without_failover() -> TestCluster {
+    TestCluster::start_without_failover(create_single_partition_settings(&[]))
 }
 
 /// Returns the client address of the primary of a single-partition cluster.

@@ -4,12 +4,12 @@ use std::collections::BTreeSet;
 use std::io::Write;
 use std::net::Shutdown;
 
-use crate::common::{PlainClient, TestCluster};
-use crate::{find_primary, parse_redirect, start_single_partition_cluster};
+use crate::common::{ClusterSettings, PlainClient, TestCluster};
+use crate::{find_primary, parse_redirect, start_cluster_without_failover};
 
 #[test]
 fn pipelined_commands_take_effect_and_are_answered_in_order() {
-    let cluster = start_single_partition_cluster(&[]);
+    let cluster = start_cluster_without_failover();
     let mut client = PlainClient::connect(&find_primary(&cluster));
     let (mut commands, mut expected) = (Vec::new(), Vec::new());
     // The first command on each key waits for a load, and every read follows an uncommitted write.
@@ -33,7 +33,7 @@ fn pipelined_commands_take_effect_and_are_answered_in_order() {
 
 #[test]
 fn half_closed_connection_gets_all_its_replies() {
-    let cluster = start_single_partition_cluster(&[]);
+    let cluster = start_cluster_without_failover();
     let mut client = PlainClient::connect(&find_primary(&cluster));
     let value = "v".repeat(20_000);
     let pipeline = format!("SET value {value}\r\n") + &"INCR count\r\nGET value\r\n".repeat(1000);
@@ -49,7 +49,7 @@ fn half_closed_connection_gets_all_its_replies() {
 
 #[test]
 fn transactions_apply_completely_or_not_at_all() {
-    let cluster = start_single_partition_cluster(&[]);
+    let cluster = start_cluster_without_failover();
     let mut client = PlainClient::connect(&find_primary(&cluster));
     client.assert_replies(&[
         ("EXEC", "-ERR EXEC without MULTI"),
@@ -83,7 +83,7 @@ fn transactions_apply_completely_or_not_at_all() {
 
 #[test]
 fn watch_detects_every_intervening_write() {
-    let cluster = start_single_partition_cluster(&[]);
+    let cluster = start_cluster_without_failover();
     let primary = find_primary(&cluster);
     let (mut client, mut other_client) = (PlainClient::connect(&primary), PlainClient::connect(&primary));
     for (intervening_commands, expected) in [
@@ -103,7 +103,7 @@ fn watch_detects_every_intervening_write() {
 
 #[test]
 fn watch_ignores_an_earlier_expiry_or_deletion() {
-    let cluster = start_single_partition_cluster(&[]);
+    let cluster = start_cluster_without_failover();
     let mut client = PlainClient::connect(&find_primary(&cluster));
     for removal in ["PEXPIRE {u}:lock 1", "DEL {u}:lock"] {
         client.assert_replies(&[("SET {u}:lock 1", "OK"), ("WATCH {u}:other", "OK"), (removal, "1")]);
@@ -115,7 +115,8 @@ fn watch_ignores_an_earlier_expiry_or_deletion() {
 
 #[test]
 fn each_key_is_served_and_scanned_by_exactly_one_server() {
-    let cluster = TestCluster::start(3);
+    let cluster =
+        TestCluster::start_without_failover(ClusterSettings { server_count: 3, ..Default::default() });
     let addresses = cluster.list_addresses();
     let keys: Vec<_> = (0..900).map(|index| format!("key:{index}")).collect();
     let commands: Vec<_> = keys.iter().map(|key| format!("SET {key} 1")).collect();
@@ -156,7 +157,7 @@ fn each_key_is_served_and_scanned_by_exactly_one_server() {
 
 #[test]
 fn connection_and_diagnostic_commands_reply_as_clients_expect() {
-    let cluster = start_single_partition_cluster(&[]);
+    let cluster = start_cluster_without_failover();
     let primary = find_primary(&cluster);
     let (mut client, mut other_client) = (PlainClient::connect(&primary), PlainClient::connect(&primary));
     let hello = client.execute_command("HELLO 3 SETNAME inbox");
@@ -188,7 +189,7 @@ fn connection_and_diagnostic_commands_reply_as_clients_expect() {
 
 #[test]
 fn randomkey_returns_any_key_of_the_server() {
-    let cluster = start_single_partition_cluster(&[]);
+    let cluster = start_cluster_without_failover();
     let mut client = PlainClient::connect(&find_primary(&cluster));
     client.assert_replies(&[("RANDOMKEY", "nil"), ("SET {t}a 1", "OK"), ("RPUSH {t}b 1", "1")]);
     let keys = std::collections::BTreeSet::from_iter(client.execute_pipeline(&["RANDOMKEY"; 100]));

@@ -2,7 +2,7 @@
 
 use anyhow::ensure;
 
-use crate::common::{KEY_COUNT, PlainClient, TIMEOUT, TestCluster, wait_until, write_keys};
+use crate::common::{ClusterSettings, KEY_COUNT, PlainClient, TIMEOUT, TestCluster, wait_until, write_keys};
 
 const SLOT_MAP_WARNING: &str = "-UNCERTAIN the slot map of this client may lack a server";
 
@@ -12,7 +12,8 @@ fn count_listed_keys(client: &mut PlainClient) -> usize {
 
 #[test]
 fn replica_port_stands_for_every_primary_unless_the_client_tracks_the_server() {
-    let cluster = TestCluster::start(3);
+    let cluster =
+        TestCluster::start_without_failover(ClusterSettings { server_count: 3, ..Default::default() });
     let address = cluster.list_addresses().remove(0);
     write_keys(&address);
     let (host, port) = address.split_once(':').unwrap();
@@ -32,7 +33,8 @@ fn scan_page(client: &mut PlainClient, cursor: &str, count: usize) -> (String, u
 
 #[test]
 fn replica_port_does_not_continue_with_the_partitions_of_a_scan_at_the_primary_port() {
-    let cluster = TestCluster::start(3);
+    let cluster =
+        TestCluster::start_without_failover(ClusterSettings { server_count: 3, ..Default::default() });
     let address = cluster.list_addresses().remove(0);
     write_keys(&address);
     let (host, port) = address.split_once(':').unwrap();
@@ -49,20 +51,23 @@ fn replica_port_does_not_continue_with_the_partitions_of_a_scan_at_the_primary_p
 
 /// Replaces a server, and returns the address of another one and a new connection to it that has just been warned.
 fn start_cluster_with_added_server() -> (TestCluster, String, PlainClient) {
-    let mut cluster = TestCluster::start(4);
-    let (address, replaced_address) =
-        (cluster.list_addresses().remove(0), cluster.list_addresses().remove(3));
+    let mut cluster = TestCluster::start_in_memory(ClusterSettings { server_count: 4, ..Default::default() });
+    let mut addresses = cluster.list_addresses();
+    let replaced_address = addresses.remove(3);
     cluster.run_admin(&["drain", &replaced_address]).unwrap();
     cluster.kill_nodes(&["server-3"]).unwrap();
     cluster.wipe_node("server-3").unwrap();
     cluster.restart_nodes(&["server-3"]).unwrap();
-    let client = wait_until(TIMEOUT, || {
+    // Only a server that loses a partition to the new one warns, and the balancer chooses those servers.
+    let mut addresses = addresses.into_iter().cycle();
+    let (address, client) = wait_until(TIMEOUT, || {
+        let address = addresses.next().unwrap();
         let (mut client, mut informed_client) =
             (PlainClient::connect(&address), PlainClient::connect(&address));
         informed_client.execute_command("CLUSTER SLOTS");
         let replies = [&mut client, &mut informed_client].map(|client| client.execute_command("DBSIZE"));
         ensure!(replies[0].starts_with(SLOT_MAP_WARNING) && replies[1] == "0", "the replies are {replies:?}");
-        Ok(client)
+        Ok((address, client))
     })
     .unwrap();
     (cluster, address, client)
@@ -89,7 +94,8 @@ fn known_issue_client_that_loads_the_slot_map_on_another_connection_is_warned_of
 
 #[test]
 fn libraries_that_split_pipelines_get_no_replica_ports() {
-    let cluster = TestCluster::start(3);
+    let cluster =
+        TestCluster::start_without_failover(ClusterSettings { server_count: 3, ..Default::default() });
     let address = cluster.list_addresses().remove(0);
     let replica_id_suffix = format!("{:024}", 1);
     for (library_name, has_replicas) in [("GlidePy", false), ("redis-py", false), ("ioredis", true)] {

@@ -8,11 +8,11 @@ use rushkv_types::{compute_slot, get_partition};
 
 use crate::common::{ClusterSettings, PlainClient, TestCluster};
 use crate::reconfiguration::{execute_with_retries, list_other_servers, wait_for_parked_requests};
-use crate::{fetch_info_field, find_primary, start_single_partition_cluster};
+use crate::{fetch_info_field, find_primary, start_cluster_without_failover};
 
 #[test]
 fn script_cache_belongs_to_one_server_and_long_scripts_run_in_jobs() {
-    let cluster = start_single_partition_cluster(&[]);
+    let cluster = start_cluster_without_failover();
     let primary = find_primary(&cluster);
     let mut client = PlainClient::connect(&primary);
     let source = r#""for i = 1, ARGV[1] do redis.call('RPUSH', KEYS[1] .. ':jobs', i) end return 1""#;
@@ -45,9 +45,8 @@ fn script_cache_belongs_to_one_server_and_long_scripts_run_in_jobs() {
     ]);
 }
 
-/// Pauses the balancer. Returns the address of a server, and keys in two partitions of which it is the primary.
+/// Returns the address of a server, and keys in two partitions of which it is the primary.
 fn find_keys_of_one_primary(cluster: &TestCluster) -> (String, [usize; 2]) {
-    cluster.run_admin(&["balance", "pause"]).unwrap();
     let partitions = cluster.fetch_status().unwrap().partitions;
     let address = &partitions[0].primary;
     let keys_by_partition: BTreeMap<_, _> = (0..2000)
@@ -63,7 +62,7 @@ fn find_keys_of_one_primary(cluster: &TestCluster) -> (String, [usize; 2]) {
 #[test]
 fn endless_script_with_slow_instructions_is_cancelled_and_delays_no_other_partition() {
     let settings = ClusterSettings { server_count: 3, partition_count: 64, ..ClusterSettings::default() };
-    let cluster = TestCluster::start_with_settings(settings);
+    let cluster = TestCluster::start_without_failover(settings);
     let (ref address, [busy_key, idle_key]) = find_keys_of_one_primary(&cluster);
     // The instruction limit alone would end this after many minutes.
     let source = "redis.call('SET', KEYS[1], 1) local a = ('x'):rep(999):rep(4000) local b = a .. 'y' while a < b do end";
@@ -91,7 +90,7 @@ fn script_that_has_waited_for_memory_gets_a_new_hold_timeout() {
         extra_arguments: vec!["--memory=256MiB".into()],
         ..ClusterSettings::default()
     };
-    let cluster = TestCluster::start_with_settings(settings);
+    let cluster = TestCluster::start_without_failover(settings);
     let (ref address, keys) = find_keys_of_one_primary(&cluster);
     // Each heap of 24 MB exceeds the shared budget, and only the timeout ends the loop.
     let source = "local a, values = ('x'):rep(999):rep(4000), {} \

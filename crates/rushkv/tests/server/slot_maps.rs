@@ -9,7 +9,7 @@ use crate::fetch_info_field;
 #[test]
 fn unsent_slot_maps_do_not_fill_the_client_buffers() {
     let settings = ClusterSettings { server_count: 4, partition_count: 128, ..ClusterSettings::default() };
-    let cluster = TestCluster::start_with_settings(settings);
+    let cluster = TestCluster::start_without_failover(settings);
     let address = cluster.list_addresses().remove(0);
     let mut streams = [(); 4].map(|()| TcpStream::connect(&address).unwrap());
     let requests = "CLUSTER SLOTS\r\n".repeat(1_000) + "QUIT\r\n";

@@ -3,7 +3,7 @@
 use std::io::Write;
 use std::process::Command;
 
-use crate::common::{BINARY, Cluster, PlainClient};
+use crate::common::{BINARY, Cluster, PlainClient, create_memory_directory, disable_failover};
 use crate::{create_single_partition_settings, parse_redirect};
 
 fn create_credentials(directory: &str) {
@@ -38,10 +38,11 @@ fn assert_cursors_are_masked(connect_user: impl Fn(&str) -> PlainClient) {
 
 #[test]
 fn users_get_only_their_role_and_their_keys() {
-    let temporary_directory = tempfile::tempdir().unwrap();
+    let temporary_directory = create_memory_directory();
     let directory = temporary_directory.path().join("credentials").display().to_string();
     create_credentials(&directory);
-    let settings = create_single_partition_settings(&[&format!("--credentials={directory}")]);
+    let settings =
+        disable_failover(create_single_partition_settings(&[&format!("--credentials={directory}")]));
     let cluster =
         Cluster::start(BINARY.as_ref(), &temporary_directory.path().join("cluster"), settings).unwrap();
     let read_password = |user: &str| {
