@@ -16,7 +16,9 @@ class ShortTimeoutTest(unittest.TestCase):
             timeout_options = ("min-eviction-timeout=120",)
 
             def tearDown(self) -> None:
-                change_counts.append(count_changes(self.cluster))
+                # With one partition, the balancer swaps no roles, so each swap is a handover by an unfit primary.
+                handover_count = self.cluster.fetch_status()["counters"]["role_swaps"]
+                change_counts.append(count_changes(self.cluster) + handover_count)
 
         cases = map(LimitTest, ("test_name_and_value_limits", "test_request_and_reply_limits"))
         result = unittest.TestSuite(cases).run(unittest.TestResult())

@@ -77,6 +77,8 @@ class MemoryTest(unittest.TestCase):
         cluster, value = self.start_cluster(4, 32), os.urandom(1_000_000)
         with ThreadPoolExecutor(4) as executor:
             list(executor.map(lambda key: self.execute_command("SET", key, value), range(900)))
+        # After an eviction during the writes, the two servers could be the only members of a partition.
+        cluster.wait_until_healthy()
         for server in cluster.servers[2:]:
             server.stop_process()
 

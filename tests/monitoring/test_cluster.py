@@ -81,17 +81,28 @@ class ClusterTest(unittest.TestCase):
         cluster = self.enterContext(DevCluster())
         frozen, *others = cluster.servers
         address, started_at = frozen.address, time.strftime("%Y-%m-%d %H:%M:%S")
+
+        def has_primaries() -> bool:
+            return any(partition["primary"] == address for partition in cluster.fetch_status()["partitions"])
+
+        # Any server can have had a failover since its start.
+        wait_until(lambda: cluster.is_healthy() and has_primaries(), f"a healthy primary at {address}")
         connection = self.enterContext(connect_server(address)).connection_pool.get_connection()
         outage_count = 'reconfiguration_outage_seconds_count{change="primary"}'
         # A pause does not count for a connection that had input in the paused turn, because the reply may have
         # followed the pause. A later turn builds these metrics, so the turn of the handshake has ended.
         self.assertEqual(fetch_metrics(frozen)['slow_requests_total{cause="pause"}'], 0)
+        initial_metrics = fetch_metrics(*others)
         with frozen.keep_frozen():
-            wait_until(lambda: fetch_metrics(*others)[outage_count] > 0, "a measured failover")
+            time.sleep(1)  # The minimum length of the pause.
+            wait_until(lambda: not has_primaries(), f"the failover of each primary at {address}")
+            wait_until(
+                lambda: fetch_metrics(*others)[outage_count] > initial_metrics[outage_count],
+                "a measured failover",
+            )
             connection.send_command("GET", "key")
         with contextlib.suppress(redis.exceptions.MovedError):
             connection.read_response()
-        # The outage is measured for a second, so the freeze was longer.
         self.assertGreater(fetch_metrics(frozen)["pause_seconds_sum"], 0.5)
         self.assertEqual(fetch_metrics(frozen)['slow_requests_total{cause="pause"}'], 1)
         self.assertGreater(fetch_metrics(*others)[outage_count.replace("count", "sum")], 0.01)
@@ -137,18 +148,28 @@ class ClusterTest(unittest.TestCase):
             )
 
     def test_slow_commit_enters_the_slow_log(self) -> None:
-        cluster = self.enterContext(DevCluster())
+        # Each server has its own slow log, so a short pause must not change the primary.
+        options = [f"--server-option={bound}-eviction-timeout=5000" for bound in ("min", "max")]
+        cluster = self.enterContext(DevCluster(options=["--faults", *options]))
         key, primary_node = "{a}" + "k" * 100, cluster.fetch_primary("a")
         backups = [server for server in cluster.servers if server is not primary_node]
         primary = self.enterContext(connect_server(primary_node.address))
-        primary.set(key, "cached")
-        primary.slowlog_reset()
         connection = primary.connection_pool.get_connection()
-        with backups[0].keep_frozen(), backups[1].keep_frozen():
+
+        def try_stall_commit() -> bool:
+            """Returns False if the write commits, because no backup has polled its fault file yet."""
+            primary.slowlog_reset()
             write_count = primary.info()["writes"]
             connection.send_command("SET", key, "value")
             wait_until(lambda: primary.info()["writes"] > write_count, "the execution of the write")
-            time.sleep(0.05)
+            if not connection.can_read(timeout=0.05):
+                return True
+            self.assertEqual(connection.read_response(), b"OK")
+            return False
+
+        # Frozen backups would answer no probe, so the primary would hold the write instead of logging it.
+        with backups[0].keep_fault("stall-disk"), backups[1].keep_fault("stall-disk"):
+            wait_until(try_stall_commit, "a commit that stalls for 50 ms")
         self.assertEqual(connection.read_response(), b"OK")
         (entry,) = primary.slowlog_get()
         self.assertGreaterEqual(entry["duration"], 50_000)

@@ -171,8 +171,8 @@ class StatusPageTest(unittest.TestCase):
         url, (*_, drained, killed) = self.start_page(cluster.address), cluster.servers
         headlines = []
 
-        def fetch_headline() -> str:
-            with contextlib.suppress(urllib.error.HTTPError), urllib.request.urlopen(url) as response:
+        def fetch_headline(path: str = "") -> str:
+            with contextlib.suppress(urllib.error.HTTPError), urllib.request.urlopen(url + path) as response:
                 headlines.append(re.findall("<title>RushKV: (.*?)<", response.read().decode())[0])
                 return str(headlines[-1])
             return ""
@@ -188,14 +188,17 @@ class StatusPageTest(unittest.TestCase):
         self.assertNotIn("Some partitions are not serving", headlines)
 
         killed.stop_process()
-        wait_until(lambda: fetch_headline() == "Degraded", "the loss of the server")
+        # This state lasts 2 s, and each request for the overview can wait 1.5 s for the killed server's history.
+        wait_until(lambda: fetch_headline("partitions") == "Degraded", "the loss of the server")
         wait_until(lambda: fetch_headline() == "Needs attention", "the repair")
         page = self.browser.new_page()
         page.goto(url)
         expect(page.locator("#problems")).to_contain_text(f"server {killed.address} is down")
+        page.close()  # Its automatic reload would abort a `goto` that waits for the managers.
 
         for manager in cluster.managers:
             manager.kill_if_running()
+        page = self.browser.new_page()
         page.goto(url)
         expect(page.locator("#health")).to_have_text("No status")
         expect(page.locator("#error")).to_contain_text("no manager has answered")
