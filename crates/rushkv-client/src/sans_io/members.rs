@@ -3,6 +3,8 @@
 //! A backup confirms each read after it has arrived, so an outdated list costs a declined attempt and never a stale
 //! reply. An attempt at a backup never waits in a queue: if the connection cannot take it, the primary does.
 
+use std::collections::BTreeSet;
+
 use rushkv_resp::native::{Endpoint, Members, ReadMode};
 use rushkv_types::{Epoch, Instant};
 use smallvec::SmallVec;
@@ -28,6 +30,13 @@ impl<Token> ClientCore<Token> {
                 self.backups[partition_index] = KnownBackups { epoch: members.epoch, servers };
             }
         }
+        self.share_addresses();
+    }
+
+    /// Returns the servers that are a backup of some partition, and the primary of none.
+    pub(super) fn collect_backups(&self) -> BTreeSet<ServerIndex> {
+        let servers = self.backups.iter().flat_map(|known| known.servers.iter().copied());
+        servers.filter(|&server| self.links[server as usize].primary_count == 0).collect()
     }
 
     fn intern_endpoint(&mut self, endpoint: Endpoint<'_>) -> ServerIndex {

@@ -282,11 +282,15 @@ impl<Token> ClientCore<Token> {
         Ok(())
     }
 
-    /// Tells the clients that start later where some current primaries are.
-    fn share_addresses(&self) {
+    /// Tells the clients that start later where some current members are, the primaries first.
+    pub(super) fn share_addresses(&self) {
         let primaries = self.links.iter().filter(|link| link.primary_count > 0);
-        let addresses: Vec<_> =
+        let mut addresses: Vec<_> =
             primaries.take(SHARED_ADDRESS_COUNT).map(|link| link.address.clone()).collect();
+        if addresses.len() < SHARED_ADDRESS_COUNT {
+            let backups = self.collect_backups().into_iter().take(SHARED_ADDRESS_COUNT - addresses.len());
+            addresses.extend(backups.map(|server| self.get_server_address(server).to_owned()));
+        }
         if !addresses.is_empty() {
             self.settings.cluster.record_addresses(addresses);
         }

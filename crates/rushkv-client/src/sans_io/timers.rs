@@ -6,7 +6,7 @@ use rushkv_resp::native::{self, ReadMode};
 use rushkv_types::{Duration, Instant};
 
 use super::calls::Phase;
-use super::link::LinkState;
+use super::link::{Link, LinkState};
 use super::{CallResult, ClientCore, ServerIndex, Transport};
 use crate::Cause;
 
@@ -169,14 +169,23 @@ impl<Token> ClientCore<Token> {
         self.subscribe_server(server);
     }
 
-    /// Returns a random unsubscribed seed or primary, preferring responsive ones.
+    /// Returns a random unsubscribed seed or primary, preferring responsive ones. If none is responsive, the backups
+    /// are candidates too.
     fn choose_route_source(&mut self, now: Instant) -> Option<ServerIndex> {
-        let candidates = self.links.iter().zip(0..);
-        candidates
-            .filter(|(link, _)| !link.is_subscribed && (link.is_seed || link.primary_count > 0))
+        let is_preferred = |link: &Link| link.is_seed || link.primary_count > 0;
+        let mut best_candidate = (self.links.iter().zip(0..))
+            .filter(|(link, _)| !link.is_subscribed && is_preferred(link))
             .map(|(link, server)| (link.is_unresponsive(now), self.random.draw_u64(), server))
-            .min()
-            .map(|(_, _, server)| server)
+            .min();
+        if best_candidate.is_none_or(|(is_unresponsive, ..)| is_unresponsive) {
+            best_candidate = (self.collect_backups().into_iter())
+                .map(|server| (&self.links[server as usize], server))
+                .filter(|(link, _)| !link.is_subscribed && !is_preferred(link))
+                .map(|(link, server)| (link.is_unresponsive(now), self.random.draw_u64(), server))
+                .chain(best_candidate)
+                .min();
+        }
+        best_candidate.map(|(_, _, server)| server)
     }
 
     fn subscribe_server(&mut self, server: ServerIndex) {

@@ -4,7 +4,7 @@ mod cluster;
 mod pipelines;
 mod reads;
 
-use rushkv_client::{CallError, Cause, Request};
+use rushkv_client::{CallError, Cause, ClusterPin, Request};
 use rushkv_types::{Duration, PartitionId, Random, get_slot_range};
 
 use self::cluster::{Cluster, PARTITION_COUNT, SERVER_COUNT, Server};
@@ -113,6 +113,36 @@ fn subscriptions_rotate_away_from_servers_without_new_routes() {
     let call = cluster.submit_call(3, true);
     cluster.advance_time(5000);
     assert_reply(&cluster, call, ":1");
+}
+
+#[test]
+fn backups_supply_routes_if_no_seed_or_primary_does() {
+    let faults: [fn(&mut Server); 3] = [
+        |server| server.is_down = true,
+        |server| server.is_frozen = true,
+        |server| server.is_isolated = true,
+    ];
+    for inject_fault in faults {
+        let mut cluster = Cluster::new(1, |_| {});
+        (0..PARTITION_COUNT as usize).for_each(|partition| cluster.move_primary(partition, 3));
+        cluster.advance_time(100);
+        cluster.servers[0].is_down = true;
+        cluster.advance_time(2000);
+        inject_fault(&mut cluster.servers[3]);
+        cluster.move_primary(0, 4);
+        let call = cluster.submit_call(0, true);
+        cluster.advance_time(1000);
+        assert_reply(&cluster, call, ":1");
+    }
+}
+
+#[test]
+fn shared_addresses_list_the_primaries_and_then_the_backups() {
+    let pin = ClusterPin::default();
+    let mut cluster = Cluster::start_configured(|settings| settings.cluster = pin.clone());
+    (0..PARTITION_COUNT as usize).for_each(|partition| cluster.move_primary(partition, 3 + partition % 2));
+    cluster.advance_time(10);
+    assert_eq!(pin.list_addresses(), ["s3:1", "s4:1", "s0:1", "s5:1"]);
 }
 
 #[test]

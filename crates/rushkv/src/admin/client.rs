@@ -32,10 +32,13 @@ impl AdminClient {
         Self { pool: ConnectionPool::new(config.clone()), config, search_count: Arc::default() }
     }
 
-    /// Returns a client that also knows the primaries in `status`, and so outlives the servers that the user named.
+    /// Returns a client that also knows the members in `status`, and so outlives the servers that the user named.
     pub fn add_serving_servers(&self, status: &ClusterStatus) -> Self {
         let mut config = self.config.clone();
-        let servers = status.servers.iter().filter(|server| server.primary_count > 0);
+        let servers = status
+            .servers
+            .iter()
+            .filter(|server| server.primary_count > 0 || (server.replica_count > 0 && server.state == "up"));
         config.settings.addresses.extend(servers.map(|server| server.address.clone()));
         Self::new(config)
     }
@@ -205,5 +208,32 @@ fn decode_reply(reply: Reply<'_>) -> anyhow::Result<AdminReply> {
         Reply::Bulk(json) => serde_json::from_slice(&json).context("the managers' reply is invalid"),
         Reply::Error(message) => bail!("{}", String::from_utf8_lossy(&message)),
         reply => bail!("unexpected reply to RKV.ADMIN: {reply:?}"),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rushkv_manager::admin::ServerStatus;
+
+    use super::*;
+
+    #[test]
+    fn serving_servers_include_the_backups_that_are_up() {
+        let servers = [
+            ("primary", "up", 1, 1),
+            ("backup", "up", 0, 1),
+            ("failed", "down", 0, 1),
+            ("empty", "up", 0, 0),
+        ];
+        let servers = servers.map(|(address, state, primary_count, replica_count)| ServerStatus {
+            address: address.into(),
+            state: state.into(),
+            primary_count,
+            replica_count,
+            ..ServerStatus::default()
+        });
+        let status = ClusterStatus { servers: servers.into(), ..ClusterStatus::default() };
+        let client = AdminClient::new(ClientConfig::new(vec!["seed".into()])).add_serving_servers(&status);
+        assert_eq!(client.get_config().settings.addresses, ["seed", "primary", "backup"]);
     }
 }
