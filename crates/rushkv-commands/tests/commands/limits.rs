@@ -116,3 +116,11 @@ fn restore_reserves_memory_for_its_decoded_payload() {
         "{reserved_bytes} bytes reserved, {used_bytes} used"
     );
 }
+
+#[test]
+#[should_panic(expected = "exceeds the limit of 50331648 bytes")]
+fn known_issue_each_append_of_a_transaction_counts_the_whole_string() {
+    let (mut partition, line) = (Partition::default(), format!("APPEND key {}", "v".repeat(100)));
+    let reply = partition.run_lines(&[line.as_str(); 1100], &[]);
+    assert_eq!(partition.run_line("STRLEN key"), ":110000", "the reply to EXEC is {reply}");
+}
