@@ -1,4 +1,4 @@
-# Three Python tests assumed that only their own fault changes a configuration
+# Four Python tests assumed that only their own fault changes a configuration
 
 - **Found by** a fixer (a model), which read the tests and forced each interleaving.
 - **Cause:** the tests were wrong. A short pause or a slow disk can cause a failover, an eviction or a handover at any time.
@@ -9,5 +9,6 @@
 | `test_pause_and_failover_are_logged_measured_and_explained` | After an earlier failover, it ended its freeze at once, and found no pause | It waits for a primary on the server, freezes that for at least 1 s, and requires the failover of those primaries and a further measurement |
 | `test_repairs_after_the_loss_of_two_servers_stay_within_the_limit` | After an eviction, it could kill the only two members of a partition, and timed out | It waits for a healthy cluster before the kills |
 | `test_requests_at_the_limits_move_no_primary` | A handover was not counted as a lost role, so the known issue showed with an unexpected message | It counts handovers |
+| `test_long_reads_do_not_wait_for_write_capacity` | After a failover, it sent its writes to a former primary, and timed out | Its cluster has eviction timeouts of 5 s |
 
 Each test failed with its forced interleaving before the fix, and no longer does.

@@ -34,7 +34,9 @@ class SlowDiskTest(unittest.TestCase):
         self.assertEqual(accepted_count, len(cluster.servers) - MIN_WORKING_SERVER_COUNT)
 
     def test_long_reads_do_not_wait_for_write_capacity(self) -> None:
-        cluster = self.enterContext(Cluster(3, 1))
+        # These clients follow no redirect, so a short pause must not change the primary.
+        options = [f"--server-option={bound}-eviction-timeout=5000" for bound in ("min", "max")]
+        cluster = self.enterContext(Cluster(3, 1, options))
         load_large_collections(self.open_connection(cluster.proxy))
         primary = cluster.fetch_primary("padding")
         self.inject_fault([each for each in cluster.servers if each is not primary], "stall-disk")
