@@ -9,7 +9,7 @@ pub(crate) const MARKER_PREFIX: &str = "min-revision-";
 /// The latest promise of this store.
 #[derive(Default)]
 pub(crate) struct Promise {
-    /// The server ignores maps with a lower revision.
+    /// The server ignores maps with a lower revision. A map that is older than the logs raises it too, in memory only.
     pub min_revision: u64,
     /// The survey that has received the promise from this process, and the manager that runs it.
     pub recipient: Option<(u64, Address)>,

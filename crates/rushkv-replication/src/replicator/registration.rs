@@ -142,7 +142,25 @@ impl Replicator {
         }
     }
 
+    /// Requires a later map than `delta` if a log has an epoch above its configuration. The map is not stored, so after a
+    /// restart only the logs can expose outdated managers. The heartbeats then stop them.
+    fn detect_outdated_map(&mut self, delta: &MapDelta) {
+        if self.is_registered() || delta.revision < self.promise.min_revision {
+            return;
+        }
+        let has_later_log = delta.partitions.iter().any(|(partition, configuration)| {
+            self.replicas.get(*partition).is_some_and(|Replica { state: replica, .. }| {
+                replica.log.get_last().epoch.max(replica.recovery_epoch) > configuration.epoch
+            })
+        });
+        if has_later_log {
+            tracing::warn!(revision = delta.revision, "ignoring a map that is older than the logs");
+            self.promise.min_revision = delta.revision.saturating_add(1);
+        }
+    }
+
     pub(crate) fn handle_map_delta(&mut self, host: &mut dyn Host, delta: MapDelta) {
+        self.detect_outdated_map(&delta);
         if delta.revision < self.promise.min_revision {
             return host.count_event("replication_map_of_former_managers_ignored");
         }

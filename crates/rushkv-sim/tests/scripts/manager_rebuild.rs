@@ -24,6 +24,10 @@ fn swap_manager_disks(script: &mut Script, mut disks: [Device; 3]) -> [Device; 3
     disks
 }
 
+fn copy_manager_disks(script: &mut Script) -> [Device; 3] {
+    MANAGERS.map(|machine| script.simulation.world.machines[machine].device.create_durable_image())
+}
+
 pub fn erase_managers(script: &mut Script) -> [Device; 3] {
     swap_manager_disks(script, Default::default())
 }
@@ -205,6 +209,33 @@ fn former_managers_do_not_act_even_after_all_servers_have_restarted() {
 }
 
 #[test]
+fn managers_whose_disks_are_older_than_the_logs_of_restarted_servers_do_not_act() {
+    run_script(|script| {
+        let (images, primary) = (copy_manager_disks(script), script.get_primary());
+        script.inject_fault(&[primary], CRASH, 500);
+        script.run_for(5_000);
+        assert_eq!(script.execute_command("SET {s}:key acknowledged"), "OK");
+        swap_manager_disks(script, images);
+        restart_all_servers(script);
+        script.run_for(5_000);
+        request_rebuild(script, primary, declare_size(3, 1)).unwrap();
+        assert_eq!(script.execute_command("GET {s}:key"), "acknowledged");
+    });
+}
+
+#[test]
+#[should_panic(expected = "has another map at revision")]
+fn known_issue_outdated_managers_act_while_the_later_logs_are_down() {
+    let mut script = Script::start_cluster(1, use_four_servers);
+    let images = copy_manager_disks(&mut script);
+    let [_, primary, backup] = write_after_evictions(&mut script);
+    script.inject_fault(&[primary, backup], CRASH, 600_000);
+    swap_manager_disks(&mut script, images);
+    script.run_for(10_000);
+    assert_ne!(script.execute_command("GET {s}:key"), "nil", "former members serve");
+}
+
+#[test]
 fn refused_rebuild_leaves_the_former_managers_able_to_return() {
     run_script(|script| {
         let [primary, backup, _] = script.get_members();
@@ -378,8 +409,7 @@ fn unregistered_process_is_not_the_member_that_a_rebuild_lists_without_an_incarn
 fn known_issue_backups_that_an_outdated_map_lacks_are_no_witnesses() {
     let mut script = Script::start_cluster(1, |plan| plan.topology.server_count = 5);
     let [primary, retired, drained] = script.get_members();
-    let images =
-        MANAGERS.map(|machine| script.simulation.world.machines[machine].device.create_durable_image());
+    let images = copy_manager_disks(&mut script);
     for backup in [retired, drained] {
         let server = script.simulation.world.machines[backup].client_address.clone();
         script.execute_admin_request(&AdminRequest::Drain { server });
