@@ -10,7 +10,7 @@
 - A pause of 220 ms causes a failover. `users_get_only_their_role_and_their_keys` had the default timeout of 24 ms.
 
 **Fix.** The setup was wrong. Tests that need no failover use `TestCluster::start_without_failover`: data in tmpfs, eviction timeouts of 60 s and a paused balancer.
-The server's tests that inject a fault, and the restricted scans, have their data in tmpfs and keep their timeouts. No assertion has changed.
+The server's tests that inject a fault, the restricted scans and three proxy tests that each write 700 MB have their data in tmpfs and keep their timeouts. No assertion has changed.
 
 **Cost.** These tests no longer write to a disk. `tests/faults.rs`, and the proxy's and native client's tests of writes across failovers and restarts, still do.
 With less than 8 GiB free in `/dev/shm`, the data stays on the disk, and the first cause remains.

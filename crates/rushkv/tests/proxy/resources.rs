@@ -81,6 +81,11 @@ fn server_refuses_clients_at_the_limit_on_open_files() {
     check_file_limit(cluster.get_node(&cluster.find_node(&primary).unwrap()).pid, &primary);
 }
 
+/// Starts a cluster for [`start_loaded_proxy`], whose writes would delay the syncs of other tests on a disk.
+fn start_memory_cluster() -> TestCluster {
+    TestCluster::start_in_memory(ClusterSettings { server_count: 3, ..ClusterSettings::default() })
+}
+
 /// Starts a proxy with one thread, and stores 32 values of [`VALUE_BYTES`] in different slots.
 fn start_loaded_proxy(cluster: &TestCluster) -> Proxy {
     let proxy = Proxy::start(cluster, &["--threads", "1"]);
@@ -107,7 +112,7 @@ fn read_values(client: &mut PlainClient, read_count: usize) {
 
 #[test]
 fn clients_that_do_not_read_get_backpressure_and_later_their_replies() {
-    let cluster = TestCluster::start(3);
+    let cluster = start_memory_cluster();
     let proxy = start_loaded_proxy(&cluster);
     let mut clients: Vec<_> = (0..5).map(|_| send_reads(&proxy, 2_000)).collect();
     std::thread::sleep(Duration::from_secs(2));
@@ -118,7 +123,7 @@ fn clients_that_do_not_read_get_backpressure_and_later_their_replies() {
 
 #[test]
 fn many_clients_that_do_not_read_are_closed_and_the_others_served() {
-    let cluster = TestCluster::start(3);
+    let cluster = start_memory_cluster();
     let proxy = start_loaded_proxy(&cluster);
     let _clients: Vec<_> = (0..60).map(|_| send_reads(&proxy, 2_000)).collect();
     proxy.connect().assert_replies(&[("INCR n", "1")]);
@@ -128,7 +133,7 @@ fn many_clients_that_do_not_read_are_closed_and_the_others_served() {
 
 #[test]
 fn merged_reply_is_limited() {
-    let cluster = TestCluster::start(3);
+    let cluster = start_memory_cluster();
     let proxy = start_loaded_proxy(&cluster);
     let keys: String = (0..32).map(|index| format!(" k{index}")).collect();
     proxy.connect().assert_replies(&[(&format!("MGET{keys}"), "-ERR reply"), (&format!("DEL{keys}"), "32")]);
@@ -157,16 +162,14 @@ fn concurrent_commands_with_many_keys_wait_for_their_turn() {
 #[test]
 #[should_panic(expected = "a server has exceeded --memory")]
 fn known_issue_transaction_with_a_large_reply_and_large_writes_fits_the_memory() {
-    let mut extra_arguments =
-        ["min", "max"].map(|bound| format!("--server-option={bound}-eviction-timeout=60000")).to_vec();
-    extra_arguments.push("--memory=256MiB".into());
+    let extra_arguments = vec!["--memory=256MiB".into()];
     let settings = crate::common::ClusterSettings {
         server_count: 3,
         partition_count: 1,
         extra_arguments,
         ..Default::default()
     };
-    let cluster = TestCluster::start_with_settings(settings);
+    let cluster = TestCluster::start_without_failover(settings);
     let proxy = Proxy::start(&cluster, &[]);
     let mut client = proxy.connect();
     client.execute_command("SETRANGE {a} 8000000 x");
