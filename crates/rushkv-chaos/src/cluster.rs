@@ -1,7 +1,7 @@
 //! A cluster of local processes, controlled through the `cluster.json` that `rushkv dev` writes.
 
 use std::fs;
-use std::net::TcpListener;
+use std::net::{Ipv4Addr, TcpListener};
 use std::path::{Path, PathBuf};
 use std::process::{Command, Output, Stdio};
 use std::time::{Duration, Instant};
@@ -10,6 +10,7 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use rushkv_manager::admin::ClusterStatus;
 use rustix::process::Signal;
 use serde::Deserialize;
+use tokio::net::TcpSocket;
 
 use crate::node::{NodeDescription, Role};
 use crate::process::{Process, create_child_command};
@@ -325,19 +326,27 @@ impl Cluster {
 
 /// Returns a base port, below the ephemeral range, at which all ports of the cluster are free.
 fn reserve_ports(settings: &ClusterSettings) -> Result<(u16, TcpListener)> {
-    let bind_port = |port: u16| TcpListener::bind(("127.0.0.1", port)).ok();
     let port_count = settings.server_count.max(settings.manager_count);
     let reserve_base_port = |base_port: u16| {
-        let guard = bind_port(base_port + GUARD_PORT_OFFSET)?;
+        let guard = TcpListener::bind((Ipv4Addr::LOCALHOST, base_port + GUARD_PORT_OFFSET)).ok()?;
         let mut ports =
             PORT_OFFSETS.iter().flat_map(|offset| (0..port_count).map(move |index| offset + index));
-        ports.all(|offset| bind_port(base_port + offset).is_some()).then_some((base_port, guard))
+        ports.all(|offset| probe_port(base_port + offset).is_ok()).then_some((base_port, guard))
     };
     // Up to four clusters of at most 19 nodes per role interleave in each block of 1,000 ports.
     let shifts: &[u16] = if port_count < 20 { &[0, 20, 40, 60] } else { &[0] };
     let mut base_ports =
         shifts.iter().flat_map(|shift| (20_000..31_000).step_by(1000).map(move |port| port + shift));
     base_ports.find_map(reserve_base_port).context("no block of loopback ports from 20000 to 32000 is free")
+}
+
+/// Fails if `port` has a listener. The socket does not listen, because a child that another thread has forked keeps it
+/// open until its `exec`, and a node must be able to bind `port` meanwhile.
+fn probe_port(port: u16) -> std::io::Result<TcpSocket> {
+    let socket = TcpSocket::new_v4()?;
+    socket.set_reuseaddr(true)?;
+    socket.bind((Ipv4Addr::LOCALHOST, port).into())?;
+    Ok(socket)
 }
 
 fn read_tail(path: &Path) -> String {
@@ -359,4 +368,17 @@ fn copy_directory(source: &Path, destination: &Path) -> Result<()> {
         }
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn port_probe_detects_a_listener_and_does_not_prevent_one() {
+        let probe = probe_port(0).unwrap();
+        let address = probe.local_addr().unwrap();
+        let _listener = TcpListener::bind(address).unwrap();
+        assert_eq!(probe_port(address.port()).unwrap_err().kind(), std::io::ErrorKind::AddrInUse);
+    }
 }
