@@ -1,6 +1,6 @@
 //! A blocking client that sends inline commands and follows no redirects.
 
-use std::io::{Read, Write};
+use std::io::{ErrorKind, Read, Write};
 use std::net::TcpStream;
 
 use rushkv_client::parse_moved_error;
@@ -51,7 +51,11 @@ impl PlainClient {
                 return Some(text);
             }
             let mut buffer = [0; 16 << 10];
-            let size = self.stream.read(&mut buffer).ok().filter(|&size| size > 0)?;
+            let size = match self.stream.read(&mut buffer) {
+                // The kernel does not restart a read that has a timeout.
+                Err(error) if error.kind() == ErrorKind::Interrupted => continue,
+                result => result.ok().filter(|&size| size > 0)?,
+            };
             self.input.extend_from_slice(&buffer[..size]);
         }
     }
