@@ -143,6 +143,13 @@ fn all_managers_move_at_once_while_a_server_is_gone() {
 fn manager_is_replaced_at_a_new_address_although_another_has_restarted() {
     let (mut cluster, managers) = start_cluster_with_keys();
     cluster.kill_nodes(&managers[..2]).unwrap();
+    // If the remaining manager was the leader, it refuses a rebuild until it has noticed the loss of its quorum.
+    let require_no_leader = || {
+        let result = cluster.fetch_status();
+        ensure!(result.as_ref().is_err_and(|error| error.to_string().contains("no leader")), "{result:?}");
+        Ok(())
+    };
+    wait_until(TIMEOUT, require_no_leader).unwrap();
     move_manager(&mut cluster, &managers[0]);
     cluster.restart_nodes(&managers[..2]).unwrap();
     run_rebuild(&cluster, &[]).unwrap();
