@@ -25,6 +25,8 @@ fn drain_rebalance_and_removal_keep_the_data() {
     assert_refusal(&cluster, &["init", "--partitions=7"], "already exists");
     assert_refusal(&cluster, &["drain", "nowhere"], "no server");
 
+    // A drain is refused while another server is unfit.
+    cluster.wait_until_healthy(TIMEOUT).unwrap();
     cluster.run_admin(&["drain", &drained]).unwrap();
     assert_eq!(find_server(&cluster, &drained).unwrap().state, "drained");
     assert_refusal(&cluster, &["drain", &address], "3 are needed");
@@ -42,6 +44,7 @@ fn drain_rebalance_and_removal_keep_the_data() {
     cluster.run_admin(&["balance", "wait"]).unwrap();
     assert!(find_server(&cluster, &drained).unwrap().replica_count > 0);
 
+    cluster.wait_until_healthy(TIMEOUT).unwrap();
     cluster.run_admin(&["drain", &drained]).unwrap();
     cluster.stop_node("server-3").unwrap();
     cluster.run_admin(&["remove", &drained]).unwrap();
@@ -60,7 +63,8 @@ fn start_cluster_with_slow_copies() -> TestCluster {
         extra_arguments,
         ..ClusterSettings::default()
     };
-    TestCluster::start_with_settings(settings)
+    // On a busy disk, the large values can make a server unfit. That prevents a drain, or costs a copy after it.
+    TestCluster::start_in_memory(settings)
 }
 
 /// Makes each copy last for seconds.
@@ -91,6 +95,12 @@ fn drain_of_a_stopped_server_waits_for_the_copies() {
     wait_until(TIMEOUT, require_absence).unwrap();
     // The writes cause the evictions.
     write_large_values(&address);
+    let require_fit_servers = || {
+        let servers = cluster.fetch_status()?.servers;
+        ensure!(servers.iter().filter(|server| server.state == "up").count() == 3, "{servers:?}");
+        Ok(())
+    };
+    wait_until(TIMEOUT, require_fit_servers).unwrap();
     assert_drain_leaves_all_copies(&cluster, &drained);
 }
 
@@ -99,6 +109,7 @@ fn drain_of_an_evicted_running_server_waits_for_the_copies() {
     let cluster = start_cluster_with_slow_copies();
     let [address, drained] = ["server-0", "server-3"].map(|name| cluster.get_node(name).address.clone());
     write_large_values(&address);
+    cluster.wait_until_healthy(TIMEOUT).unwrap();
     std::thread::scope(|scope| {
         scope.spawn(|| assert_drain_leaves_all_copies(&cluster, &drained));
         let require_no_primary = || {
@@ -121,6 +132,8 @@ fn recovery_promotes_an_evicted_replica_only_when_the_loss_is_accepted() {
     let mut cluster = TestCluster::start(3);
     let address = cluster.get_node("server-0").address.clone();
     write_keys(&address);
+    // If server-0 was evicted during the writes, it has all keys only after its readmission.
+    cluster.wait_until_healthy(TIMEOUT).unwrap();
     cluster.kill_nodes(&["server-0"]).unwrap();
     let wait_for_eviction = || {
         let status = cluster.fetch_status()?;

@@ -250,8 +250,9 @@ fn refuses_a_damaged_or_incomplete_backup_before_writing() {
 
 #[test]
 fn export_command_refuses_invalid_requests() {
-    let database = Database::start(3, 1);
-    PlainClient::connect(&database.find_primary("key")).assert_replies(&[
+    let settings = ClusterSettings { server_count: 3, partition_count: 1, ..ClusterSettings::default() };
+    let cluster = TestCluster::start_without_failover(settings);
+    PlainClient::connect(&cluster.fetch_status().unwrap().partitions[0].primary).assert_replies(&[
         ("RKV.EXPORT VERSION 1", "-ERR partition 1 is outside"),
         ("RKV.EXPORT OPEN 0 -1", "-ERR value is negative"),
         ("RKV.EXPORT OPEN 0 1000000", "-ERR partition 0 has not committed version 1000000"),

@@ -44,8 +44,7 @@ fn find_largest_table(cluster: &TestCluster) -> (u64, PathBuf) {
 
 fn write_keys_to_tables(cluster: &TestCluster) {
     execute_for_keys(cluster, |index| format!("SET {{t}}:{index} {}", build_value(index)));
-    // The comparison makes every member write a checkpoint.
-    wait_until(TIMEOUT, || cluster.run_admin(&["verify"])).unwrap();
+    cluster.checkpoint_all_members();
 }
 
 /// Writes the keys, damages their table, and waits for the exit of the damaged server.
@@ -273,7 +272,7 @@ fn backup_names_an_inconsistent_collection_and_stops_no_server() {
     let mut cluster = TestCluster::start(3);
     let address = cluster.list_addresses().remove(0);
     execute_on_primary(&address, "HSET profile city Paris name lost-value");
-    wait_until(TIMEOUT, || cluster.run_admin(&["verify"])).unwrap();
+    cluster.checkpoint_all_members();
     let servers = ["server-0", "server-1", "server-2"];
     cluster.kill_nodes(&servers).unwrap();
     for server in servers {

@@ -121,6 +121,8 @@ fn copy_of_a_running_servers_directory_stops_and_may_take_over_later() {
     let mut cluster = TestCluster::start(4);
     let proxy = Proxy::start(&cluster, &[]);
     write_keys(&proxy, "old");
+    // A drain is refused while another server is unfit.
+    cluster.wait_until_healthy(TIMEOUT).unwrap();
     // The addresses of this server are free for the copy.
     cluster.run_admin(&["drain", &cluster.get_node("server-3").address]).unwrap();
     cluster.stop_node("server-3").unwrap();
@@ -162,6 +164,8 @@ fn old_directory_beside_empty_ones_waits_for_the_operator() {
     let mut cluster = TestCluster::start(3);
     let (proxy, servers) = (Proxy::start(&cluster, &[]), cluster.list_nodes(Role::Server));
     write_keys(&proxy, "old");
+    // If server-0 was evicted during the writes, it has all keys only after its readmission.
+    cluster.wait_until_healthy(TIMEOUT).unwrap();
     cluster.stop_node("server-0").unwrap();
     cluster.save_disk("server-0").unwrap();
     cluster.restart_nodes(&["server-0"]).unwrap();

@@ -35,8 +35,7 @@ fn create_stopped_cluster() -> TestCluster {
             let seed = if !is_overwrite && index % 2 == 0 { KEY_COUNT + index } else { index };
             execute_on_primary(&address, &format!("SET key{index} {}", build_value(seed)));
         }
-        // The comparison makes every member write a checkpoint.
-        wait_until(TIMEOUT, || cluster.run_admin(&["verify"])).unwrap();
+        cluster.checkpoint_all_members();
     }
     for index in 0..KEY_COUNT {
         execute_on_primary(&address, &format!("SET {{key{index}}}:logged {index}"));

@@ -10,6 +10,7 @@ use std::path::Path;
 use std::time::Duration;
 
 pub use rushkv_chaos::{Cluster, ClusterSettings, Role, wait_until};
+use rushkv_manager::admin::ClusterStatus;
 use tempfile::TempDir;
 
 pub use self::keys::{KEY_COUNT, count_keys, execute_on_primary, write_keys};
@@ -98,6 +99,19 @@ impl TestCluster {
         let test_cluster = Self { cluster, directory };
         test_cluster.wait_until_healthy(TIMEOUT).expect("the new cluster is not healthy");
         test_cluster
+    }
+
+    /// Makes all three members of each partition write a checkpoint. A comparison does that, but omits an evicted member.
+    pub fn checkpoint_all_members(&self) {
+        let list_epochs =
+            |status: ClusterStatus| status.partitions.into_iter().map(|partition| partition.epoch);
+        let compare_all_members = || {
+            let epochs = list_epochs(self.wait_until_healthy(TIMEOUT)?);
+            self.run_admin(&["verify"])?;
+            anyhow::ensure!(epochs.eq(list_epochs(self.fetch_status()?)), "an epoch changed during `verify`");
+            Ok(())
+        };
+        wait_until(TIMEOUT, compare_all_members).unwrap();
     }
 }
 
