@@ -5,6 +5,7 @@ All keys have the hash key `app`, so one primary has them. Each round continues 
 
 # mypy: allow-untyped-calls, allow-untyped-decorators, allow-subclassing-any
 
+import functools
 import subprocess
 import threading
 import unittest
@@ -25,9 +26,9 @@ JOBS_PER_ROUND = 50
 WORKER_COUNT = 3
 
 
-def connect_server(address: str) -> Any:
+def connect_server(address: str, **options: Any) -> Any:
     host, port = address.split(":")
-    return Redis(host, int(port))
+    return Redis(host, int(port), **options)
 
 
 class LibraryTest(unittest.TestCase):
@@ -61,8 +62,10 @@ class LibraryTest(unittest.TestCase):
 
         return run_round
 
-    def start_job_queue(self, client: Any) -> Callable[[int], None]:
+    def start_job_queue(self, connect_client: Callable[..., Any]) -> Callable[[int], None]:
         """Starts huey workers, which stay blocked in BRPOP between the rounds."""
+        # With the default `socket_timeout`, redis-py disconnects a blocked worker every 5 s, which loses a pop in flight.
+        client = connect_client(socket_timeout=None)
 
         class Storage(RedisStorage):
             redis_client = staticmethod(lambda connection_pool: client)
@@ -132,24 +135,26 @@ class LibraryTest(unittest.TestCase):
     def test_cluster_clients(self) -> None:
         seeds = [server.address.split(":") for server in self.cluster.servers]
         retry = Retry(ConstantBackoff(0.1), 100)
-        client = RedisCluster(
-            startup_nodes=[ClusterNode(host, int(port)) for host, port in seeds], retry=retry
-        )
+
+        def connect_client(**options: Any) -> RedisCluster:
+            startup_nodes = [ClusterNode(host, int(port)) for host, port in seeds]
+            return RedisCluster(startup_nodes=startup_nodes, retry=retry, **options)
+
         rounds = [
-            self.start_lock(client),
+            self.start_lock(connect_client()),
             self.start_limits(f"redis+cluster://{self.cluster.address}", retry=retry),
-            self.start_job_queue(client),
+            self.start_job_queue(connect_client),
             self.start_node_libraries("cluster", self.cluster.address),
         ]
         self.check_rounds(rounds, self.cluster.servers)
 
     def test_standalone_clients_through_the_proxy(self) -> None:
         proxy = self.enterContext(self.cluster.run_proxy())
-        client = connect_server(proxy.address)
+        connect_client = functools.partial(connect_server, proxy.address)
         rounds = [
-            self.start_lock(client),
+            self.start_lock(connect_client()),
             self.start_limits(f"redis://{proxy.address}"),
-            self.start_job_queue(client),
+            self.start_job_queue(connect_client),
             self.start_node_libraries("standalone", proxy.address),
         ]
         self.check_rounds(rounds, [*self.cluster.servers, proxy])
