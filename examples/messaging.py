@@ -14,7 +14,7 @@ from dataclasses import asdict, dataclass
 from typing import Any
 
 from redis.cluster import RedisCluster
-from redis.exceptions import WatchError
+from redis.exceptions import ResponseError, WatchError
 
 SESSION_SECONDS = 3600
 
@@ -53,6 +53,10 @@ class Messenger:
                     return
                 except WatchError:
                     continue  # Another delivery came first, or the connection was lost.
+                except ResponseError as error:
+                    # The primary has changed. ZSCORE shows whether an UNCERTAIN transaction was applied.
+                    if not str(error).startswith(("TIMEDOUT", "UNCERTAIN")):
+                        raise
 
     def get_inbox_page(self, user_id: str, page_size: int, before_id: int | None = None) -> list[Message]:
         """Returns the newest messages below `before_id`. The cost does not grow with the page number."""
