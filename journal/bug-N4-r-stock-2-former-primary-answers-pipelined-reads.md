@@ -23,3 +23,8 @@ By another tester (a model).
 - **`test_command_line_and_benchmark` holds.** It injects no fault, and its assertions are stricter. The cause is known: the tool exits at a primary that had no slots at its start.
   The timeouts would hide that, so `test_benchmark_survives_the_return_of_a_server` is expected to fail with the default ones, like `test_bigkeys_after_a_restart`.
 - **`backup_names_the_primary_with_moved_once_...` holds.** Its assertions are unchanged, and `supports_ask` treats both names alike. The new simulator test covers the plain name.
+
+## Review of the restored scan
+
+By a fixer (a model) that did not write it. **It is as strict as the original,** apart from the documented close: the connections, the concurrency and the assertion are the same.
+In five runs each, a missing key and a closed connection to a server with slots failed the program. A server that left the slot map caused one restart and a complete scan.

@@ -12,6 +12,7 @@ import functools
 import json
 import operator
 import os
+import re
 import select
 import signal
 import socket
@@ -166,10 +167,19 @@ class StockClientTest(unittest.TestCase):
 
     def test_concurrent_requests_of_node_redis_survive_a_graceful_stop(self) -> None:
         self.cluster.run_admin("balance", "pause")
+        initial_event_count = len(self.cluster.fetch_status()["events"])
         process = self.start_program("node-redis-load")
         execute_request(process, "")
         self.cluster.servers[-1].stop_process(signal.SIGTERM)
-        self.assertEqual(execute_request(process, ""), "[]")
+        errors = json.loads(execute_request(process, ""))
+        if errors == ["Error: Disconnects client"]:
+            # The next test shows this known issue. A failover of the stopped server still fails this one.
+            pattern = re.compile(r"(failover|handover) from .* primary (?P<address>\S+)")
+            for event in self.cluster.fetch_status()["events"][initial_event_count:]:
+                match = pattern.fullmatch(event["description"])
+                if match and match["address"] != self.cluster.servers[-1].address:
+                    self.skipTest(f"another server lost its slots: {event['description']}")
+        self.assertEqual(errors, [])
 
     @known_issue("Disconnects client")
     def test_request_of_node_redis_survives_a_pause_of_its_primary(self) -> None:
