@@ -440,7 +440,7 @@ impl Clients {
         let Some(connection) = self.connections.get_mut(&id) else { return false };
         connection.is_dirty = false;
         // This precedes the last reply, after which the next pipeline can arrive at once.
-        if connection.pipelines.has_write()
+        if connection.pipelines.has_write_or_error()
             && connection.input.is_empty()
             && connection.output.get_reservation_count() == 0
             && !host.has_unread_input(id)

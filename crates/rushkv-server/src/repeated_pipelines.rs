@@ -3,6 +3,7 @@
 //! redis-rs sends a whole pipeline again if any reply is a redirect or a retryable error. So the requests behind a logged write of
 //! their pipeline get `TIMEDOUT` instead. RESP does not mark the end of a pipeline, but those of redis-rs have one slot. A pipeline
 //! therefore ends before a request for another slot, or when its connection has neither input nor an unanswered request.
+//! Conversely, once a request has got such a reply, the primary answers the rest of its pipeline with `TRYAGAIN`.
 //!
 //! ioredis and GLIDE send each write to a random server if the primary in their slot map is gone, and the redirects then arrive in any
 //! order. So a server that gets several such writes of one slot together redirects only the first. It cannot see those at other servers.
@@ -46,8 +47,10 @@ struct RedirectedPipeline {
 /// The relation of a request to the writes of its pipeline that must not be repeated.
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum PipelineRole {
-    /// No such write precedes the request or is the request, or its library repeats no pipelines.
+    /// The library of the request repeats no pipelines.
     None,
+    /// No such write precedes the request or is the request, in the pipeline with this id.
+    Prefix(u64),
     /// The request is the first such write of the pipeline with this id.
     FirstWrite(u64),
     /// The request follows that write.
@@ -56,13 +59,29 @@ pub(crate) enum PipelineRole {
     SeparateWrite,
 }
 
+/// Returns the id of the redis-rs pipeline that receives the reply to the request of `origin`.
+#[inline]
+fn get_pipeline_id(origin: Origin) -> Option<u64> {
+    match (origin.pipeline_role, origin.destination) {
+        (
+            PipelineRole::Prefix(id) | PipelineRole::FirstWrite(id) | PipelineRole::Successor(id),
+            Destination::Next | Destination::Reserved(_),
+        ) => Some(id),
+        _ => None,
+    }
+}
+
 /// The pipelines of one connection.
 #[derive(Default)]
 pub(crate) struct Pipelines {
-    /// The id of the latest pipeline with a write.
+    /// The id of the latest pipeline.
     last_id: u64,
     /// Its slot, until it ends.
     open_slot: Option<Slot>,
+    /// The id of the latest pipeline with a write.
+    last_write_id: u64,
+    /// For each partition, the latest pipeline with a redirect or a retryable error.
+    repeated_ids: BTreeMap<PartitionId, u64>,
     /// For each partition, the latest pipeline with a logged write. Requests execute in order within a partition.
     logged_ids: BTreeMap<PartitionId, u64>,
     /// The slots of the misrouted writes since `misrouted_at`.
@@ -76,14 +95,16 @@ pub(crate) struct Pipelines {
 }
 
 impl Pipelines {
+    /// Returns whether a write or an error would affect later requests until [`Self::end_pipelines`].
     #[inline]
-    pub(crate) fn has_write(&self) -> bool {
-        self.last_id != 0
+    pub(crate) fn has_write_or_error(&self) -> bool {
+        self.last_write_id != 0 || !self.repeated_ids.is_empty()
     }
 
     /// Ends all pipelines. The connection must have no unanswered request.
     pub(crate) fn end_pipelines(&mut self) {
-        (self.last_id, self.open_slot, self.logged_ids) = Default::default();
+        (self.last_id, self.open_slot, self.last_write_id, self.repeated_ids, self.logged_ids) =
+            Default::default();
     }
 
     #[inline]
@@ -111,14 +132,38 @@ impl Server {
                 && submission.commands.iter().any(is_routed_write);
             return if is_separate { PipelineRole::SeparateWrite } else { PipelineRole::None };
         }
-        let Pipelines { last_id, open_slot, .. } = &mut connection.pipelines;
-        if *open_slot == Some(slot) {
+        let Pipelines { last_id, open_slot, last_write_id, .. } = &mut connection.pipelines;
+        *last_id += u64::from(open_slot.replace(slot) != Some(slot));
+        if last_write_id == last_id {
             return PipelineRole::Successor(*last_id);
         }
         let is_unrepeatable = |command: &Command<'_>| command.is_write() && !command.is_once();
-        *open_slot = submission.commands.iter().any(is_unrepeatable).then_some(slot);
-        *last_id += u64::from(open_slot.is_some());
-        open_slot.map_or(PipelineRole::None, |_| PipelineRole::FirstWrite(*last_id))
+        if !submission.commands.iter().any(is_unrepeatable) {
+            return PipelineRole::Prefix(*last_id);
+        }
+        *last_write_id = *last_id;
+        PipelineRole::FirstWrite(*last_id)
+    }
+
+    /// Records that the request of `origin` has got a reply after which redis-rs repeats its pipeline.
+    pub(crate) fn record_retryable_reply(&mut self, origin: Origin, partition: PartitionId) {
+        if let Some(id) = get_pipeline_id(origin)
+            && let Some(connection) = self.clients.modify_connection(origin.connection)
+        {
+            connection.pipelines.repeated_ids.insert(partition, id);
+        }
+    }
+
+    /// Returns whether the request of `header` has not started, and follows such a reply in its pipeline. Reads count too,
+    /// because a stream of them could otherwise keep the pipeline from ending.
+    #[inline]
+    pub(crate) fn follows_retryable_reply(&self, header: &RequestHeader) -> bool {
+        let Some(id) = get_pipeline_id(header.origin).filter(|_| header.ticket.is_none()) else {
+            return false;
+        };
+        let connection = self.clients.get_connection(header.origin.connection);
+        connection.and_then(|connection| connection.pipelines.repeated_ids.get(&header.partition))
+            == Some(&id)
     }
 
     /// Records a request for `slot` that this server must redirect. Returns whether it is a write that could then pass an earlier one.

@@ -92,10 +92,12 @@ impl Server {
             true => "TIMEDOUT",
             false => self.choose_error_code(host, origin, "TRYAGAIN"),
         };
-        if code == "TRYAGAIN"
-            && self.clients.get_connection(origin.connection).is_some_and(|connection| connection.has_backlog)
-        {
-            self.record_redirect(origin, partition);
+        if code == "TRYAGAIN" {
+            self.record_retryable_reply(origin, partition);
+            if self.clients.get_connection(origin.connection).is_some_and(|connection| connection.has_backlog)
+            {
+                self.record_redirect(origin, partition);
+            }
         }
         self.send_error(
             host,
@@ -172,6 +174,7 @@ impl Server {
             let target = format!("{slot} {primary_host}:{port}");
             let code = self.choose_redirect_code(origin, partition);
             self.record_redirect(origin, partition);
+            self.record_retryable_reply(origin, partition);
             self.send_error(host, origin, format!("{code} {target}"));
         }
     }

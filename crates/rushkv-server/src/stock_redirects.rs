@@ -117,6 +117,7 @@ impl Server {
         self.counters.redirects += 1;
         host.count_event("server_isolated_redirect");
         self.send_error(host, origin, format!("MOVED {slot} {backup_host}:{port}"));
+        self.record_retryable_reply(origin, partition);
         true
     }
 

@@ -83,6 +83,49 @@ fn new_primary_refuses_the_rest_of_a_redirected_pipeline_until_its_repetition() 
     }
 }
 
+#[test]
+fn new_primary_refuses_the_rest_of_a_redirected_pipeline_of_redis_rs() {
+    for first_command in ["INCR {p}", "GET {p}"] {
+        run_script(|script| {
+            let [primary, backups @ ..] = script.get_members();
+            let sessions = backups.map(|backup| script.open_library_session(backup, "redis-rs"));
+            for session in sessions {
+                // The second request stays incomplete until the failover.
+                script
+                    .simulation
+                    .world
+                    .write_to_server(session, format!("{first_command}\nINCR ").as_bytes());
+                assert_eq!(script.read_session_text(session), "MOVED");
+            }
+            script.inject_fault(&[primary], CRASH, 5_000);
+            script.run_for(1_000);
+            let session = sessions[usize::from(script.get_primary() == backups[1])];
+            script.send_lines(session, "{p}\nGET {p}\nINCR {p}");
+            // The read gets `TIMEDOUT`, because a write waits behind it.
+            assert_eq!(
+                [(); 3].map(|()| script.read_session_text(session)),
+                ["TRYAGAIN", "TIMEDOUT", "TRYAGAIN"]
+            );
+            assert_eq!(execute_pipeline(script, session, "INCR {p}", 3), ["1", "2", "3"]);
+        });
+    }
+}
+
+#[test]
+fn primary_refuses_the_rest_of_a_pipeline_of_redis_rs_after_a_retryable_error() {
+    let mut script = Script::start_cluster(1, |_| {});
+    let [primary, backups @ ..] = script.get_members();
+    let session = script.open_library_session(primary, "redis-rs");
+    let machines: Vec<_> = script.simulation.cluster.get_managers().chain(backups).collect();
+    script.inject_fault(&machines, FaultKind::Freeze, 6_000);
+    script.run_for(100);
+    script.simulation.world.write_to_server(session, b"GET {p}\nINCR ");
+    script.run_for(9_000);
+    assert_eq!(script.read_session_text(session), "TRYAGAIN");
+    assert_eq!(script.execute_in_session(session, "{p}"), "TRYAGAIN");
+    assert_eq!(script.execute_in_session(session, "INCR {p}"), "1");
+}
+
 fn crash_primary_and_find_backup(script: &mut Script) -> Endpoint {
     let [former_primary, first, second] = script.get_members();
     script.inject_fault(&[former_primary], CRASH, 3_000);
