@@ -440,12 +440,12 @@ impl Clients {
         let Some(connection) = self.connections.get_mut(&id) else { return false };
         connection.is_dirty = false;
         // This precedes the last reply, after which the next pipeline can arrive at once.
-        if connection.pipelines.has_write_or_error()
+        if connection.pipelines.has_open_pipeline()
             && connection.input.is_empty()
             && connection.output.get_reservation_count() == 0
-            && !host.has_unread_input(id)
+            && !(connection.pipelines.has_write_or_error() && host.has_unread_input(id))
         {
-            connection.pipelines.end_pipelines();
+            connection.pipelines.record_idle_connection();
         }
         let mut written_bytes = 0;
         while !connection.is_write_blocked && connection.output.get_sendable_bytes() > 0 {

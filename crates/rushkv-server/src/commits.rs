@@ -130,7 +130,11 @@ impl Server {
         if let Some(connection) = self.clients.modify_connection(reply.origin.connection) {
             connection.uncommitted_reply_bytes += reply.get_memory_bytes();
             if matches!(dependency, Dependency::OwnEntry(_)) {
-                connection.pipelines.record_logged_write(reply.origin.pipeline_role, header.partition);
+                connection.pipelines.record_logged_write(
+                    reply.origin.pipeline_role,
+                    header.partition,
+                    self.now,
+                );
             }
         }
         self.waiting.add_uncommitted_reply(reply.origin, header.partition);

@@ -3,6 +3,7 @@
 //! redis-rs sends a whole pipeline again if any reply is a redirect or a retryable error. So the requests behind a logged write of
 //! their pipeline get `TIMEDOUT` instead. RESP does not mark the end of a pipeline, but those of redis-rs have one slot. A pipeline
 //! therefore ends before a request for another slot, or when its connection has neither input nor an unanswered request.
+//! If its latest requests can have filled a TCP segment, the next segment may be in flight, so it stays open for [`MAX_SEGMENT_GAP`].
 //! Conversely, once a request has got such a reply, the primary answers the rest of its pipeline with `TRYAGAIN`.
 //!
 //! ioredis and GLIDE send each write to a random server if the primary in their slot map is gone, and the redirects then arrive in any
@@ -33,6 +34,10 @@ const MAX_PIPELINE_GAP: Duration = Duration::from_secs(2);
 const MAX_REFUSAL_DURATION: Duration = Duration::from_secs(30);
 /// The number of single requests that are compared with the next one. Threads that share a pool can interleave their retries.
 const MAX_DIGEST_COUNT: usize = 16;
+/// A lower bound of the payload of a full TCP segment.
+const MIN_SEGMENT_BYTES: usize = 512;
+/// How long after its last logged write or first retryable reply a pipeline of redis-rs can continue on an idle connection.
+const MAX_SEGMENT_GAP: Duration = Duration::from_millis(500);
 
 /// A pipeline of redis-py that may still be arriving, and of which a request has been redirected.
 #[derive(Default)]
@@ -84,6 +89,12 @@ pub(crate) struct Pipelines {
     repeated_ids: BTreeMap<PartitionId, u64>,
     /// For each partition, the latest pipeline with a logged write. Requests execute in order within a partition.
     logged_ids: BTreeMap<PartitionId, u64>,
+    /// The count and total size of the latest pipeline's requests since the connection was last idle.
+    burst_request_count: usize,
+    burst_bytes: usize,
+    /// Whether the connection is idle, but its latest pipeline may continue until `continuation_deadline`.
+    is_suspended: bool,
+    continuation_deadline: Instant,
     /// The slots of the misrouted writes since `misrouted_at`.
     misrouted_slots: BTreeSet<Slot>,
     misrouted_at: Instant,
@@ -95,22 +106,54 @@ pub(crate) struct Pipelines {
 }
 
 impl Pipelines {
+    #[inline]
+    pub(crate) fn has_open_pipeline(&self) -> bool {
+        self.open_slot.is_some()
+    }
+
     /// Returns whether a write or an error would affect later requests until [`Self::end_pipelines`].
     #[inline]
     pub(crate) fn has_write_or_error(&self) -> bool {
         self.last_write_id != 0 || !self.repeated_ids.is_empty()
     }
 
+    /// Records that the connection has neither input nor an unanswered request.
+    pub(crate) fn record_idle_connection(&mut self) {
+        // A single request ends at a segment boundary too rarely to justify errors for independent commands.
+        self.is_suspended = self.has_write_or_error()
+            && self.burst_request_count > 1
+            && self.burst_bytes >= MIN_SEGMENT_BYTES;
+        if !self.is_suspended {
+            self.end_pipelines();
+        }
+    }
+
+    /// Adds a request of `request_bytes` for `slot` to the open pipeline, or starts the next one with it.
+    fn add_request(&mut self, slot: Slot, request_bytes: usize, now: Instant) {
+        let was_suspended = std::mem::take(&mut self.is_suspended);
+        if was_suspended && now >= self.continuation_deadline {
+            self.end_pipelines();
+        }
+        let starts_pipeline = self.open_slot.replace(slot) != Some(slot);
+        if was_suspended || starts_pipeline {
+            (self.burst_request_count, self.burst_bytes) = (0, 0);
+        }
+        self.last_id += u64::from(starts_pipeline);
+        self.burst_request_count += 1;
+        self.burst_bytes += request_bytes;
+    }
+
     /// Ends all pipelines. The connection must have no unanswered request.
-    pub(crate) fn end_pipelines(&mut self) {
+    fn end_pipelines(&mut self) {
         (self.last_id, self.open_slot, self.last_write_id, self.repeated_ids, self.logged_ids) =
             Default::default();
     }
 
     #[inline]
-    pub(crate) fn record_logged_write(&mut self, role: PipelineRole, partition: PartitionId) {
+    pub(crate) fn record_logged_write(&mut self, role: PipelineRole, partition: PartitionId, now: Instant) {
         if let PipelineRole::FirstWrite(id) | PipelineRole::Successor(id) = role {
             self.logged_ids.insert(partition, id);
+            self.continuation_deadline = now + MAX_SEGMENT_GAP;
         }
     }
 }
@@ -132,8 +175,8 @@ impl Server {
                 && submission.commands.iter().any(is_routed_write);
             return if is_separate { PipelineRole::SeparateWrite } else { PipelineRole::None };
         }
-        let Pipelines { last_id, open_slot, last_write_id, .. } = &mut connection.pipelines;
-        *last_id += u64::from(open_slot.replace(slot) != Some(slot));
+        connection.pipelines.add_request(slot, submission.frames.len(), self.now);
+        let Pipelines { last_id, last_write_id, .. } = &mut connection.pipelines;
         if last_write_id == last_id {
             return PipelineRole::Successor(*last_id);
         }
@@ -149,8 +192,9 @@ impl Server {
     pub(crate) fn record_retryable_reply(&mut self, origin: Origin, partition: PartitionId) {
         if let Some(id) = get_pipeline_id(origin)
             && let Some(connection) = self.clients.modify_connection(origin.connection)
+            && connection.pipelines.repeated_ids.insert(partition, id) != Some(id)
         {
-            connection.pipelines.repeated_ids.insert(partition, id);
+            connection.pipelines.continuation_deadline = self.now + MAX_SEGMENT_GAP;
         }
     }
 

@@ -126,6 +126,64 @@ fn primary_refuses_the_rest_of_a_pipeline_of_redis_rs_after_a_retryable_error() 
     assert_eq!(script.execute_in_session(session, "INCR {p}"), "1");
 }
 
+/// Sends `write_count` writes as redis-rs, drains the primary, and returns the reply to a further write `gap_ms` after the move.
+fn continue_pipeline_after_move(write_count: usize, gap_ms: u64) -> String {
+    let mut script = Script::start_cluster(1, |plan| plan.topology.server_count = 4);
+    let primary = script.get_primary();
+    let session = script.open_library_session(primary, "redis-rs");
+    assert_eq!(execute_pipeline(&mut script, session, "SET {p} 1", write_count), ["OK"]);
+    script.inject_fault(&[primary], FaultKind::Drain, 3_000);
+    script.wait_until(|script| script.get_primary() != primary);
+    script.run_for(gap_ms);
+    script.execute_in_session(session, "SET {p} 2")
+}
+
+#[test]
+fn pipeline_of_redis_rs_continues_after_a_short_gap_behind_a_full_segment() {
+    assert_eq!(continue_pipeline_after_move(100, 50), "TIMEDOUT");
+    assert_eq!(continue_pipeline_after_move(3, 50), "MOVED");
+}
+
+#[test]
+#[should_panic(expected = "the rest of the pipeline got MOVED")]
+fn known_issue_long_gap_ends_a_pipeline_of_redis_rs() {
+    let reply = continue_pipeline_after_move(100, 600);
+    assert!(reply == "TIMEDOUT", "the rest of the pipeline got {reply}");
+}
+
+#[test]
+fn errors_do_not_extend_a_pipeline_of_redis_rs() {
+    let mut script = Script::start_cluster(1, |plan| plan.topology.server_count = 4);
+    let members = script.get_members();
+    let sessions = members.map(|member| script.open_library_session(member, "redis-rs"));
+    let replies = sessions.map(|session| execute_pipeline(&mut script, session, "SET {p} 1", 100));
+    assert_eq!(replies, [["OK"], ["MOVED"], ["MOVED"]]);
+    script.inject_fault(&members[..1], FaultKind::Drain, 3_000);
+    script.wait_until(|script| script.get_primary() != members[0]);
+    let sessions = [sessions[0], sessions[1 + usize::from(script.get_primary() == members[2])]];
+    let mut replies = Vec::new();
+    for _ in 0..12 {
+        script.run_for(50);
+        replies
+            .push(sessions.map(|session| execute_pipeline(&mut script, session, "SET {p} 1", 100).concat()));
+    }
+    assert_eq!(replies[0], ["TIMEDOUT", "TRYAGAIN"]);
+    assert_eq!(replies[11], ["MOVED", "OK"]);
+}
+
+#[test]
+fn sequential_commands_of_redis_rs_form_no_pipeline() {
+    let mut script = Script::start_cluster(1, |plan| plan.topology.server_count = 4);
+    let primary = script.get_primary();
+    let session = script.open_library_session(primary, "redis-rs");
+    assert_eq!(script.execute_in_session(session, "EXISTS {p}"), "0");
+    assert_eq!(script.execute_in_session(session, &format!("SET {{p}} {}", "v".repeat(1000))), "OK");
+    script.inject_fault(&[primary], FaultKind::Drain, 3_000);
+    script.wait_until(|script| script.get_primary() != primary);
+    script.run_for(50);
+    assert_eq!(script.execute_in_session(session, "EXISTS {p}"), "MOVED");
+}
+
 fn crash_primary_and_find_backup(script: &mut Script) -> Endpoint {
     let [former_primary, first, second] = script.get_members();
     script.inject_fault(&[former_primary], CRASH, 3_000);
