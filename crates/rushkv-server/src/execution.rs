@@ -239,15 +239,7 @@ impl Server {
             return wait;
         }
         match route {
-            Route::Serve if self.follows_retryable_reply(header) => {
-                self.refuse_request(
-                    host,
-                    header.origin,
-                    *partition,
-                    "did not serve an earlier request of the pipeline",
-                );
-                return None;
-            }
+            Route::Serve if self.refuse_repeated_pipeline(host, header) => return None,
             Route::Serve if self.refuse_new_data(host, request) => return None,
             Route::Serve if !self.confirm_ttl_origin(request) => return Some(Wait::Route(*partition)),
             Route::Serve if let wait @ Some(_) = self.confirm_write_age(host, header) => return wait,

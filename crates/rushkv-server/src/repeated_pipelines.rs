@@ -17,6 +17,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use rushkv_commands::Command;
 use rushkv_replication::Route;
 use rushkv_resp::native::ReadMode;
+use rushkv_types::driver::Host;
 use rushkv_types::{Duration, Instant, PartitionId, Slot};
 use sha2::{Digest, Sha256};
 
@@ -198,16 +199,22 @@ impl Server {
         }
     }
 
-    /// Returns whether the request of `header` has not started, and follows such a reply in its pipeline. Reads count too,
-    /// because a stream of them could otherwise keep the pipeline from ending.
+    /// Refuses the request of `header` if it has not started and follows such a reply in its pipeline. Returns whether it did.
+    /// Reads count too, because a stream of them could otherwise keep the pipeline from ending.
     #[inline]
-    pub(crate) fn follows_retryable_reply(&self, header: &RequestHeader) -> bool {
+    pub(crate) fn refuse_repeated_pipeline(&mut self, host: &mut dyn Host, header: &RequestHeader) -> bool {
         let Some(id) = get_pipeline_id(header.origin).filter(|_| header.ticket.is_none()) else {
             return false;
         };
         let connection = self.clients.get_connection(header.origin.connection);
-        connection.and_then(|connection| connection.pipelines.repeated_ids.get(&header.partition))
-            == Some(&id)
+        let is_repeated = connection
+            .and_then(|connection| connection.pipelines.repeated_ids.get(&header.partition))
+            == Some(&id);
+        if is_repeated {
+            let reason = "did not serve an earlier request of the pipeline";
+            self.refuse_request(host, header.origin, header.partition, reason);
+        }
+        is_repeated
     }
 
     /// Records a request for `slot` that this server must redirect. Returns whether it is a write that could then pass an earlier one.
