@@ -33,6 +33,7 @@ RELEASED_SERVER_METRICS = [
     "turn_duration_seconds_sum",
     "peer_rejections_total",
 ]
+LONG_TIMEOUT_OPTIONS = [f"--server-option={bound}-eviction-timeout=5000" for bound in ("min", "max")]
 
 
 def fetch_metrics(*nodes: Node) -> dict[str, float]:
@@ -149,8 +150,7 @@ class ClusterTest(unittest.TestCase):
 
     def test_slow_commit_enters_the_slow_log(self) -> None:
         # Each server has its own slow log, so a short pause must not change the primary.
-        options = [f"--server-option={bound}-eviction-timeout=5000" for bound in ("min", "max")]
-        cluster = self.enterContext(DevCluster(options=["--faults", *options]))
+        cluster = self.enterContext(DevCluster(options=["--faults", *LONG_TIMEOUT_OPTIONS]))
         key, primary_node = "{a}" + "k" * 100, cluster.fetch_primary("a")
         backups = [server for server in cluster.servers if server is not primary_node]
         primary = self.enterContext(connect_server(primary_node.address))
@@ -176,17 +176,24 @@ class ClusterTest(unittest.TestCase):
         self.assertRegex(entry["command"].decode(), r"^SET \{a\}k+(\.\.\. \(55 more bytes\))? ")
 
     def test_loss_of_three_servers_and_then_the_managers_is_reported(self) -> None:
-        cluster = self.enterContext(DevCluster(server_count=4))
+        # A short pause of the survivor must not evict it from every partition.
+        cluster = self.enterContext(DevCluster(server_count=4, options=LONG_TIMEOUT_OPTIONS))
         (survivor, *victims), managers = cluster.servers, cluster.managers
+        cluster.wait_until_healthy()
         self.assertEqual(survivor.fetch_path("/ready")[0], 200)
         for victim in victims:
-            victim.stop_process()
+            victim.send_signal(signal.SIGKILL)
+
+        def count_memberships() -> int:
+            """Unlike the survivor's metric `replicas`, this excludes learners and evicted replicas."""
+            partitions = cluster.fetch_status()["partitions"]
+            return sum(survivor.address in (each["primary"], *each["backups"]) for each in partitions)
 
         def is_outage_reported() -> bool:
             metrics = fetch_metrics(survivor, *managers)
             return (
                 metrics.get("cluster_unavailable_partitions") == cluster.partition_count
-                and metrics["cluster_single_copy_partitions"] == metrics["replicas"]
+                and metrics["cluster_single_copy_partitions"] == count_memberships() > 0
                 and metrics['cluster_servers{state="down"}'] == len(victims)
                 and metrics["unavailable_primaries"] > 0
                 and survivor.fetch_path("/ready")[0] == 503
