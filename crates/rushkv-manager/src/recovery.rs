@@ -14,7 +14,7 @@ use std::collections::BTreeMap;
 use rushkv_types::control::ReplicaPosition;
 use rushkv_types::{Configuration, Duration, EntryId, Member, PartitionId, StoreId};
 
-use crate::liveness::StoreView;
+use crate::liveness::{PAUSE_TIMEOUT, StoreView};
 use crate::state::{ForcedRecovery, Recovery};
 use crate::view::{ClusterView, FindPosition};
 
@@ -189,12 +189,17 @@ fn get_recoverable_entry(position: &ReplicaPosition, full_copy: Option<StoreId>)
     if full_copy.is_some() { position.last_entry } else { position.get_last_usable_entry() }
 }
 
+/// Returns whether `recovery` uses a member's log that reaches the commit floor.
+fn may_be_complete(view: &ClusterView, recovery: &Recovery) -> bool {
+    let mut members = view.state.map.partitions[recovery.partition].iter_members();
+    members.any(|member| member.store == recovery.primary.store)
+        && recovery.last_entry >= view.state.get_commit_floor(recovery.partition)
+}
+
 /// Fails if `recovery` may need the data of a running server that reports its log only after an operator's restart.
 pub fn check_faulty_stores(view: &ClusterView, recovery: &Recovery) -> Result<(), String> {
     let (map, partition) = (&view.state.map, recovery.partition);
     let configuration = &map.partitions[partition];
-    let may_be_complete = configuration.iter_members().any(|member| member.store == recovery.primary.store)
-        && recovery.last_entry >= view.state.get_commit_floor(partition);
     let needs_log_replica =
         view.iter_positions(partition, StoreView::find_reported_position).any(|(member, position)| {
             let is_joined =
@@ -206,7 +211,7 @@ pub fn check_faulty_stores(view: &ClusterView, recovery: &Recovery) -> Result<()
         let is_member = || configuration.iter_full_members().any(|member| member == record.member);
         let advice = if store.is_up && store.is_unfit && is_member() {
             "is a member but is unfit; repair and restart it"
-        } else if store.is_quarantined && !may_be_complete {
+        } else if store.is_quarantined && !may_be_complete(view, recovery) {
             "has a damaged table, but may hold later writes; delete its file log/damaged (rename it to log/salvage if a \
              table is missing or truncated for good) and restart it"
         } else if needs_log_replica
@@ -248,6 +253,37 @@ pub fn check_latest_log(view: &ClusterView, recovery: &Recovery) -> Result<(), S
         }
     }
     Ok(())
+}
+
+/// Fails if a server that may only be paused may have a later log than the one that `recovery` uses. An earlier reply,
+/// also of another leader, may have announced a recovery from that log.
+pub fn check_paused_stores(view: &ClusterView, recovery: &Recovery) -> Result<(), String> {
+    let (map, partition) = (&view.state.map, recovery.partition);
+    let later_stores =
+        view.iter_positions(partition, StoreView::find_recent_position).filter_map(|(member, position)| {
+            let full_copy = find_full_copy(view, member.store, partition, StoreView::find_recent_position);
+            (get_recoverable_entry(position, full_copy) > recovery.last_entry)
+                .then(|| full_copy.into_iter().chain([member.store]))
+        });
+    let has_unknown_log = |store: &StoreId| {
+        let store_view = &view.stores[store];
+        match map.partitions[partition].iter_members().find(|member| member.store == *store) {
+            // No recovery is announced from the log of a verified member.
+            Some(member) => !map.is_current(member) && store_view.find_recent_position(partition).is_none(),
+            None => !store_view.has_sent_heartbeat && !may_be_complete(view, recovery),
+        }
+    };
+    let may_return =
+        |store: &StoreId| view.stores[store].may_be_paused() && map.get_current_member(*store).is_some();
+    let unknown_stores = map.stores.keys().copied().filter(may_return).filter(has_unknown_log);
+    match later_stores.flatten().filter(may_return).chain(unknown_stores).next() {
+        Some(store) => Err(format!(
+            "server {} may have a later log of partition {partition}, and this manager leader has missed it for less \
+             than {PAUSE_TIMEOUT:?}; start it, `rushkv admin remove` it if its disk is lost, or retry",
+            view.state.get_address(store)
+        )),
+        None => Ok(()),
+    }
 }
 
 /// Ranks logs by their last entry. Ties go to a full replica, to a fit store, and then to the former primary, which keeps the cluster

@@ -11,7 +11,7 @@ use super::status::{build_plan, build_status};
 use super::{AdminReply, AdminRequest, encode_reply_frame, parse_request};
 use crate::consensus::Consensus;
 use crate::leader::{JobResult, Leader, encode_server_frame};
-use crate::recovery::{Assessment, assess_partition, check_latest_log, plan_data_loss};
+use crate::recovery::{Assessment, assess_partition, check_latest_log, check_paused_stores, plan_data_loss};
 use crate::state::{AdminAction, ClusterState, Command, ManagerChange};
 use crate::view::ClusterView;
 
@@ -319,6 +319,7 @@ fn decide_recovery(
         return Err("no server is up and fit to become the primary".to_owned());
     }
     plans.iter().try_for_each(|plan| check_latest_log(view, &plan.recovery))?;
+    plans.iter().try_for_each(|plan| check_paused_stores(view, &plan.recovery))?;
     if accept_data_loss && !plans.is_empty() {
         return Ok(Decision::Apply(AdminAction::ForceRecoveries(plans)));
     }

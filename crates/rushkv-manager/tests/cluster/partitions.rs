@@ -215,6 +215,63 @@ fn data_loss_is_refused_while_a_running_server_may_have_a_later_log() {
     }
 }
 
+/// Stops the server with the only log of partition 0, and asserts that a forced recovery is refused for 20 s.
+fn stop_only_copy(is_member: bool, has_new_leader: bool) -> (Cluster, usize) {
+    let (mut cluster, [primary, first, second, spare]) = create_cluster(7);
+    cluster.wipe_server(primary);
+    cluster.wipe_server(first);
+    if !is_member {
+        cluster.wipe_server(second);
+    }
+    let server = if is_member { second } else { spare };
+    restart_at_version(&mut cluster, server, 7, false);
+    assert_no_recovery(&mut cluster);
+    cluster.servers[server].is_stopped = true;
+    if has_new_leader {
+        let leader = cluster.find_leader().unwrap();
+        cluster.managers[leader].manager = None;
+        cluster.wait_until(5_000, "a leader is elected", |cluster| cluster.find_leader().is_some());
+    }
+    for duration_ms in [1_200, 4_000, 15_000] {
+        cluster.run_for(duration_ms);
+        let (reply, expected) = (force_recovery(&mut cluster), format!("server client-{server} may have"));
+        assert!(
+            matches!(&reply, AdminReply::Error { message } if message.starts_with(&expected)),
+            "is_member {is_member}, has_new_leader {has_new_leader}: {reply:?}"
+        );
+    }
+    (cluster, server)
+}
+
+fn force_recovery(cluster: &mut Cluster) -> AdminReply {
+    cluster.run_admin(&AdminRequest::Recover { partitions: vec![PartitionId(0)], accept_data_loss: true })
+}
+
+#[test]
+fn data_loss_is_refused_while_the_only_copy_is_paused() {
+    for (is_member, has_new_leader) in [(true, false), (true, true), (false, false), (false, true)] {
+        let (mut cluster, server) = stop_only_copy(is_member, has_new_leader);
+        cluster.servers[server].is_stopped = false;
+        cluster.run_for(2_000);
+        assert!(matches!(force_recovery(&mut cluster), AdminReply::Recovery { is_applied: true, .. }));
+        assert_eq!(cluster.get_configuration(PartitionId(0)).primary, cluster.servers[server].member);
+    }
+}
+
+#[test]
+fn data_loss_is_accepted_after_the_removal_or_timeout_of_the_only_copy() {
+    for is_removed in [true, false] {
+        let (mut cluster, server) = stop_only_copy(true, false);
+        if is_removed {
+            cluster.run_admin(&AdminRequest::Remove { server: format!("client-{server}") });
+        } else {
+            cluster.run_for(10_000);
+        }
+        let reply = force_recovery(&mut cluster);
+        assert!(matches!(reply, AdminReply::Recovery { is_applied: true, .. }), "{reply:?}");
+    }
+}
+
 #[test]
 fn data_loss_is_refused_while_an_unfit_member_runs() {
     let (mut cluster, [primary, first, second, _]) = create_cluster(7);
