@@ -249,6 +249,31 @@ fn refuses_a_damaged_or_incomplete_backup_before_writing() {
 }
 
 #[test]
+fn refuses_a_directory_that_another_backup_has_claimed_during_an_outage() {
+    let (mut source, parent_directory) = (Database::start(3, 2), tempfile::tempdir().unwrap());
+    let directory = parent_directory.path().join("backup");
+    let (path, stopped_servers) = (directory.join("partition-00000.resp"), ["server-1", "server-2"]);
+    source.cluster.kill_nodes(&stopped_servers).unwrap();
+    wait_until(TIMEOUT, || {
+        let partitions = source.cluster.fetch_status()?.partitions;
+        ensure!(partitions.iter().all(|partition| !partition.is_serving), "{partitions:?}");
+        Ok(())
+    })
+    .unwrap();
+    let mut command = Command::new(BINARY);
+    command.args(["admin", "--address", &source.cluster.get_node("server-0").address, "backup"]);
+    let backup = command.arg(&directory).stdout(Stdio::null()).stderr(Stdio::piped()).spawn().unwrap();
+    // The write succeeds once `backup` has created `directory`.
+    wait_until(TIMEOUT, || Ok(std::fs::write(&path, "another backup")?)).unwrap();
+    source.cluster.restart_nodes(&stopped_servers).unwrap();
+    let output = backup.wait_with_output().unwrap();
+    let message = String::from_utf8_lossy(&output.stderr);
+    assert!(!output.status.success() && message.contains("is not empty"), "{output:?}");
+    assert_eq!(std::fs::read_to_string(&path).unwrap(), "another backup");
+    assert_eq!(directory.read_dir().unwrap().count(), 1);
+}
+
+#[test]
 fn export_command_refuses_invalid_requests() {
     let settings = ClusterSettings { server_count: 3, partition_count: 1, ..ClusterSettings::default() };
     let cluster = TestCluster::start_without_failover(settings);

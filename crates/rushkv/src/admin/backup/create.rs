@@ -52,6 +52,7 @@ pub async fn create_backup(
             decode_unsigned(&reply)
         },
     )?;
+    claim_directory(directory)?;
     let workers = Workers::new("backing up", partition_count, options);
     let partitions = workers.map_partitions(create_source, async |source, partition| {
         let path = build_partition_path(directory, partition);
@@ -72,6 +73,18 @@ pub async fn create_backup(
     };
     manifest.write_to(directory).context("cannot write the manifest")?;
     print_summary("wrote", directory, &manifest, is_json)
+}
+
+/// Creates the file of partition 0 in `directory`, which only one of several concurrent backups can do. A backup that
+/// fails before this call leaves `directory` empty, so that it can be repeated.
+fn claim_directory(directory: &Path) -> anyhow::Result<()> {
+    let path = build_partition_path(directory, PartitionId(0));
+    match File::create_new(&path) {
+        Err(error) if error.kind() == ErrorKind::AlreadyExists => {
+            bail!("{} is not empty: another backup has written to it", directory.display())
+        }
+        result => result.map(drop).with_context(|| format!("cannot write {}", path.display())),
+    }
 }
 
 /// One worker's connections to the cluster.
