@@ -141,6 +141,17 @@ fn find_manager_roles(script: &mut Script) -> (Vec<Endpoint>, Vec<Endpoint>) {
 }
 
 #[test]
+#[should_panic(expected = "the status misses the failed link")]
+fn known_issue_cluster_is_healthy_just_after_a_link_between_followers_fails() {
+    run_script(|script| {
+        let (_, followers) = find_manager_roles(script);
+        script.cut_link(&[followers[0]], &[followers[1]], 6_000);
+        script.run_for(50);
+        assert!(!fetch_status(script).healthy, "the status misses the failed link");
+    });
+}
+
+#[test]
 fn cluster_is_not_healthy_while_a_successor_of_the_manager_leader_lacks_a_link() {
     for (is_server_link, expected_text) in [(false, "do not reach each other"), (true, "hears only 2 of 3")] {
         run_script(|script| {
