@@ -46,6 +46,8 @@ pub(crate) enum Phase {
     HandingOver(Instant),
     /// The server answers with redirects until the given time.
     Lingering(Instant),
+    /// Like `Lingering`, but a RESP pipeline is unfinished, which delays the exit by at most `hold_timeout`.
+    FinishingPipelines(Instant),
     Stopped,
 }
 
@@ -409,7 +411,10 @@ impl Server {
                 return self.now;
             }
             Phase::Lingering(end) if self.now < end && self.clients.get_connection_count() > 0 => return end,
-            Phase::Lingering(_) => {
+            Phase::FinishingPipelines(end) if self.now < end + self.settings.hold_timeout => {
+                return if self.now < end { end } else { self.now + SWEEP_INTERVAL };
+            }
+            Phase::Lingering(_) | Phase::FinishingPipelines(_) => {
                 self.phase = Phase::Stopped;
                 self.expire_waiting_requests(host, Instant::NEVER);
                 self.expire_uncommitted_replies(host, Instant::NEVER);
@@ -450,6 +455,15 @@ impl Server {
         self.clients.admit_large_requests(host, self.now, self.waiting.has_queue(Wait::Memory));
         if self.clients.has_spare_memory() {
             self.waiting.wake_queue(Wait::Memory);
+        }
+        // A library repeats the writes whose replies it has not received.
+        if let Phase::Lingering(end) | Phase::FinishingPipelines(end) = self.phase {
+            let has_unfinished_pipeline = self.clients.iter_connections().any(|(_, connection)| {
+                !connection.is_native
+                    && (connection.has_backlog || connection.output.get_sendable_bytes() > 0)
+            });
+            self.phase =
+                if has_unfinished_pipeline { Phase::FinishingPipelines(end) } else { Phase::Lingering(end) };
         }
     }
 

@@ -266,3 +266,29 @@ fn backup_redirects_the_reads_of_a_redis_py_pipeline_together_with_its_writes() 
         }
     });
 }
+
+/// Stops the primary while the replies of a pipeline are held for `delay_ms`, and requires that all of them arrive.
+fn assert_replies_outlast_shutdown(delay_ms: u64) {
+    let mut script = Script::start_cluster(1, |plan| plan.hardware.socket_buffer_bytes = 1 << 10);
+    let (primary, client) = (script.get_primary(), script.simulation.operator.endpoint);
+    let session = script.open_library_session(primary, "redis-py");
+    script.impair_link(&[primary], &[client], LinkEffect::Hold, delay_ms);
+    script.send_lines(session, &format!("ECHO {}\nINCR {{p}}", "v".repeat(4096)));
+    script.run_for(50);
+    script.inject_fault(&[primary], FaultKind::Shutdown, 9_000);
+    script.run_for(delay_ms + 200);
+    let (input, is_closed) = &script.simulation.operator.sessions[&session];
+    assert!(is_closed, "the server has not exited");
+    assert!(input.ends_with(b":1\r\n"), "the reply of the applied write is missing");
+}
+
+#[test]
+fn stopping_server_finishes_the_replies_of_a_pipeline() {
+    assert_replies_outlast_shutdown(2_000);
+}
+
+#[test]
+#[should_panic(expected = "the reply of the applied write is missing")]
+fn known_issue_stopping_server_discards_replies_after_the_hold_timeout() {
+    assert_replies_outlast_shutdown(6_000);
+}

@@ -203,3 +203,33 @@ fn known_issue_retry_on_a_new_connection_succeeds_after_another_client_has_close
         [(); 2].map(|()| connect_library(&proxy, "jedis").execute_pipeline(&["MULTI", "SET n 1", "EXEC"]));
     assert!(replies[2] == "[OK]", "the retry got {}", replies[2]);
 }
+
+#[test]
+#[should_panic(expected = "UNCERTAIN the transaction may have lost a WATCH of slot 3300")]
+fn known_issue_restricted_user_reports_a_lost_watch_of_another_slot() {
+    let directory = create_memory_directory();
+    let credentials = directory.path().join("credentials").display().to_string();
+    for arguments in [
+        vec!["create", &credentials, "--plaintext"],
+        vec!["add-user", &credentials, "reader", "--role", "read-only", "--key-prefix", "{a}"],
+    ] {
+        assert!(Command::new(BINARY).arg("credentials").args(arguments).output().unwrap().status.success());
+    }
+    let mut settings = disable_failover(create_late_write_settings(60_000));
+    settings.partition_count = 1;
+    settings.extra_arguments.push(format!("--credentials={credentials}"));
+    let cluster = Cluster::start(BINARY.as_ref(), &directory.path().join("cluster"), settings).unwrap();
+    let connect_user = |address: &str, user: &str| {
+        let password = std::fs::read_to_string(format!("{credentials}/clients/{user}/password")).unwrap();
+        let (mut client, command) =
+            (PlainClient::connect(address), format!("AUTH {user} {}", password.trim()));
+        client.assert_replies(&[(&command, "OK"), ("CLIENT SETINFO LIB-NAME node-redis", "OK")]);
+        client
+    };
+    let server = cluster.list_addresses().remove(0);
+    let reply = connect_user(&server, "default").execute_command("GET b");
+    let primary = parse_redirect(&reply).unwrap_or(&server);
+    assert_transaction_reply(&mut connect_user(primary, "default"), "b", "[OK]");
+    connect_user(primary, "reader").execute_command("RKV.PARTITION 0 WATCHES LOSE 3300 1");
+    assert_transaction_reply(&mut connect_user(primary, "default"), "b", "[OK]");
+}
