@@ -54,6 +54,9 @@ for line in sys.stdin:
             print(first_key := next(scan), flush=True)
         elif line == "scan finish\n":
             print(len({first_key, *scan}), flush=True)
+        elif line == "reload map\n":
+            client.nodes_manager.initialize()
+            print("done", flush=True)
         elif key == "get":
             print(client.get(request_id), flush=True)
         else:

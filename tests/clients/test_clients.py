@@ -4,7 +4,8 @@ Each library has a program whose arguments are the servers' addresses and a cred
 the common commands, and prints `ready`. Then, for each input line `KEY REQUEST_ID`, it increments the key
 through RKV.ONCE, and prints the new value or `error MESSAGE`. The line `scan start` starts the library's
 listing of all keys, and `scan finish` completes it and prints the number of distinct keys. The line `get KEY`
-prints a value. With the third argument `replicas`, the library also reads from replicas.
+prints a value. With the third argument `replicas`, the library also reads from replicas. The redis-py
+program also accepts `reload map`, which reloads its slot map and prints `done`.
 """
 
 import contextlib
@@ -292,6 +293,9 @@ class StockClientTest(unittest.TestCase):
             return fetch_metrics(self.cluster.servers)["backup_reads_total"]
 
         def has_read_at_backup() -> bool:
+            if load.name == "redis-py":
+                # After a MOVED, this library has no replicas for that slot until it reloads the slot map.
+                self.assertEqual(execute_request(load.process, "reload map"), "done")
             initial_count = count_backup_reads()
             for _ in range(10):
                 execute_request(load.process, f"get {load.keys[0]}")
