@@ -326,15 +326,18 @@ fn known_issue_pop_takes_no_item_for_a_remote_client_that_closes_at_once() {
     let cluster = start_cluster();
     let proxy = Proxy::start(&cluster, &["--threads", "1"]);
     // On a slow machine, the pop may not start within the period for a half-close.
-    for index in 0..20 {
+    let is_lost = (0..20).any(|index| {
         let mut closed = proxy.connect();
         closed.assert_replies(&[(&format!("RPUSH jobs{index} a"), "1")]);
         closed.stream.write_all(format!("BLPOP jobs{index} 0\r\n").as_bytes()).unwrap();
         // The proxy receives the same segments from a remote socket that is closed.
         closed.stream.shutdown(std::net::Shutdown::Both).unwrap();
         std::thread::sleep(Duration::from_millis(300));
-        assert!(proxy.connect().execute_command(&format!("RPUSH jobs{index} b")) != "1", "the item is lost");
-    }
+        proxy.connect().execute_command(&format!("RPUSH jobs{index} b")) == "1"
+    });
+    // The expected panic would keep the cluster's data in tmpfs.
+    drop(cluster);
+    assert!(!is_lost, "the item is lost");
 }
 
 #[test]
@@ -354,6 +357,8 @@ fn known_issue_half_closed_client_gets_its_item_from_a_slow_server() {
     _ = client.stream.peek(&mut [0]);
     cluster.resume_node(&name).unwrap();
     let reply = client.read_reply().unwrap();
+    // The expected panic would keep the cluster's data in tmpfs.
+    drop(cluster);
     assert!(reply == "[jobs a]", "the half-closed client got {reply}");
 }
 

@@ -178,10 +178,15 @@ fn known_issue_transaction_with_a_large_reply_and_large_writes_fits_the_memory()
     commands.extend((0..6).map(|index| format!("SETRANGE {{a}}{index} 8000000 x")));
     commands.push("EXEC".to_owned());
     client.execute_pipeline(&commands);
-    for name in cluster.list_nodes(crate::common::Role::Server) {
-        let peak_bytes = crate::support::read_peak_memory(cluster.get_node(&name).pid);
-        assert!(peak_bytes <= 256 << 20, "a server has exceeded --memory with {peak_bytes} bytes");
-    }
+    let servers = cluster.list_nodes(crate::common::Role::Server);
+    let peak_bytes = servers
+        .iter()
+        .map(|name| crate::support::read_peak_memory(cluster.get_node(name).pid))
+        .max()
+        .unwrap();
+    // The expected panic would keep the cluster's data in tmpfs.
+    drop(cluster);
+    assert!(peak_bytes <= 256 << 20, "a server has exceeded --memory with {peak_bytes} bytes");
 }
 
 #[test]
