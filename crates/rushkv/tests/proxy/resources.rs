@@ -76,7 +76,7 @@ fn proxy_refuses_clients_at_the_limit_on_open_files() {
 #[test]
 fn server_refuses_clients_at_the_limit_on_open_files() {
     let settings = ClusterSettings { server_count: 3, partition_count: 1, ..ClusterSettings::default() };
-    let cluster = TestCluster::start_with_settings(settings);
+    let cluster = TestCluster::start_without_failover(settings);
     let primary = cluster.fetch_status().unwrap().partitions.remove(0).primary;
     check_file_limit(cluster.get_node(&cluster.find_node(&primary).unwrap()).pid, &primary);
 }
