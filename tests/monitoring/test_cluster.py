@@ -181,13 +181,18 @@ class ClusterTest(unittest.TestCase):
         (survivor, *victims), managers = cluster.servers, cluster.managers
         cluster.wait_until_healthy()
         self.assertEqual(survivor.fetch_path("/ready")[0], 200)
-        for victim in victims:
-            victim.send_signal(signal.SIGKILL)
 
         def count_memberships() -> int:
             """Unlike the survivor's metric `replicas`, this excludes learners and evicted replicas."""
             partitions = cluster.fetch_status()["partitions"]
             return sum(survivor.address in (each["primary"], *each["backups"]) for each in partitions)
+
+        wait_until(
+            lambda: fetch_metrics(survivor)["replicas"] == count_memberships() > 0,
+            "one replica per membership in the survivor's metrics",
+        )
+        for victim in victims:
+            victim.send_signal(signal.SIGKILL)
 
         def is_outage_reported() -> bool:
             metrics = fetch_metrics(survivor, *managers)
