@@ -7,3 +7,9 @@
 - **Fix:** the queue's client has `socket_timeout=None`, so one `BRPOP` spans the whole failover. The other clients keep their defaults. docs/proxy.md names the setting.
 - **Test:** none of 6 runs with those log writes failed. Through 20 killed primaries and random pauses, each of 49,600 jobs ran exactly once.
 - **Cost:** none.
+
+## Review
+
+By a model that did not write the change. **The old test required more than is promised:** a plain pop can be lost with its connection. The new one is stricter about one pop that spans a failover, but no longer runs huey with the defaults of redis-py.
+Those defaults can lose a job, so that is now a known issue, which `known_issue_socket_timeout_during_the_commit_of_a_pop_loses_the_element` shows without the proxy.
+No fix was attempted: RESP has no acknowledgement of a reply, so a server that returned the item to its list could deliver it twice.

@@ -251,3 +251,20 @@ fn attempt_in_a_transaction_wakes_a_blocked_attempt_through_their_record() {
         assert_popped(script, consumer, "b");
     });
 }
+
+/// A library with a socket timeout, such as redis-py 8, closes the connection and repeats the pop on a new one.
+#[test]
+#[should_panic(expected = "the element is lost")]
+fn known_issue_socket_timeout_during_the_commit_of_a_pop_loses_the_element() {
+    let mut script = Script::start_cluster(1, |_| {});
+    let consumer = block_session(&mut script, "BLPOP {q} 0");
+    script.inject_fault(&script.get_members(), FaultKind::SlowDiskMs(10), 1_000);
+    script.run_for(1);
+    let producer = block_session(&mut script, "RPUSH {q} a");
+    script.run_for(5);
+    assert!(script.simulation.operator.sessions[&consumer].0.is_empty(), "the reply has arrived");
+    script.simulation.world.close_client_end(consumer);
+    assert_eq!(script.read_session_text(producer), "1");
+    script.run_for(100);
+    assert_eq!(script.execute_in_session(producer, "LLEN {q}"), "1", "the element is lost");
+}
