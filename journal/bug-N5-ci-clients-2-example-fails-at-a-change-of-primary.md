@@ -5,3 +5,7 @@
 - **Fix:** it also starts again after `TIMEDOUT` and `UNCERTAIN`. Its `ZSCORE` prevents a second delivery.
 - **Test:** `test_delivery_counts_once_if_the_primary_changes_after_watch` drains the primary between `WATCH` and `ZSCORE`, and fails without the fix. None of 60 runs with pauses failed. No test covers `UNCERTAIN`.
 - **Cost:** a delivery waits for as long as the servers return these errors.
+
+## Review
+
+By a model that did not write the change. **The fix is in the example.** No existing test has changed.

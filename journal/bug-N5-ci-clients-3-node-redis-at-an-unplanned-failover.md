@@ -8,3 +8,8 @@
 - **Test:** with a server frozen until it left the map, the old program failed in 5 of 5 runs, and the new one in none of 10. With a destroyed connection to a listed server, the new one fails in 5 of 5.
   Under pauses, the graceful stop failed in 3 of 37 runs before. Of 90 runs afterwards, none failed, and one was skipped.
 - **Cost:** a skipped run does not check the graceful stop. A failover from the stopped server can still fail the test, because it looks like a missing handover.
+
+## Review
+
+By a model that did not write the change. **The old tests were wrong. The new ones are slightly weaker,** because they accept the known issue after an unplanned change of primary, whatever caused that.
+Without the empty slot range for node-redis, the test of the graceful stop failed in 3 of 8 runs, and skipped none. The original failed in 2 of 4 runs on the build before that fix.

@@ -7,3 +7,8 @@
 - **Test:** none of 20 runs with pauses failed.
 - **Cost:** the test no longer requires redis-py to return to the replicas by itself.
 - **Failed attempt:** waiting for the balancer did not reproduce the failure in 9 runs.
+
+## Review
+
+By a model that did not write the change. **The old test was wrong:** it depended on when the library reloads its slot map. The new one still requires that the map lists replicas after a failover, and that a backup answers.
+It no longer checks that redis-py returns to the replicas by itself.

@@ -14,3 +14,13 @@ The server's tests that inject a fault, the restricted scans and three proxy tes
 
 **Cost.** These tests no longer write to a disk. `tests/faults.rs`, and the proxy's and native client's tests of writes across failovers and restarts, still do.
 With less than 8 GiB free in `/dev/shm`, the data stays on the disk, and the first cause remains.
+
+## Review
+
+By a model that did not write the change. **The old setup was wrong, and the assertions are as strict.** With their fixes reverted, `script_that_has_waited_for_memory_gets_a_new_hold_timeout` and `unsent_slot_maps_do_not_fill_the_client_buffers` each failed in 2 of 2 runs.
+No test in tmpfs checks a sync. Their disk faults are injected, so they do not depend on the file system.
+
+Two implicit checks are lost:
+
+- The tests without failover no longer fail if a request blocks the event loop for 220 ms. For the largest requests, that is a known issue, which `test_requests_at_the_limits_move_no_primary` shows.
+- The server's fault tests no longer run with the latency of a disk, so fewer writes are uncommitted at the fault.

@@ -9,3 +9,7 @@
 | `connections_beyond_the_limit_are_refused` | The connection of `admin status` could close between the 20th and the 21st client | `connected_clients` is 1 |
 
 Their assertions are unchanged.
+
+## Review
+
+By a model that did not write the change. **The races were real, and the tests are as strict.** The freeze in the test of the pop lasts 600 ms instead of 850 ms. With its fix reverted, the test failed in 4 of 4 runs with each length.

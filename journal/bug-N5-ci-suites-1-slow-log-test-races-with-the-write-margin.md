@@ -8,3 +8,7 @@
 - **Test:** it passes with a forced pause of 400 ms of the primary before each write.
 - **Cost:** none.
 - **Failed attempt:** the long eviction timeouts alone.
+
+## Review
+
+By a model that did not write the change. **The old test was wrong, and the new one is as strict.** It repeats only the setup, and checks the slow log once.

@@ -13,3 +13,11 @@
 | `test_loss_of_three_servers_and_then_the_managers_is_reported` | It timed out if the survivor had been evicted, or became a learner between two kills | Its cluster has eviction timeouts of 5 s. It kills the servers together, and expects one single copy per membership of the survivor |
 
 Each test failed with its forced interleaving before the fix, and no longer does.
+
+## Review
+
+By a model that did not write the change. **The old tests were wrong.**
+
+- The test of the pause is stricter. The two known failures have the same limits and workloads.
+- The test of long reads failed in 2 of 2 runs when those reads waited for write capacity.
+- The test of three lost servers had dropped its check of the metric `replicas`. It now compares that with the memberships before the kills. It no longer runs with the default eviction timeouts.

@@ -16,3 +16,8 @@ No assertion or workload has changed.
 
 **Test.** With the stall of 4 s, these tests failed 23 times in about four runs each. Afterwards each passed all of its 6 to 26 runs.
 With a drain that does not wait for the copies, the test of an evicted server fails in 12 of 12 runs. That of a stopped server fails in 6 of 12, and failed in 11 of 24 before the change.
+
+## Review
+
+By a model that did not write the change. **The old tests were wrong, and the new ones are as strict.** Each wait precedes the fault or the drain, and `verify` was already repeated.
+With a drain that does not wait for the copies, both `drain_of_*` tests failed in 2 of 2 runs.
