@@ -6,3 +6,4 @@
 - **Tests:** `new_primary_refuses_the_rest_of_a_redirected_pipeline_of_redis_rs` and `primary_refuses_the_rest_of_a_pipeline_of_redis_rs_after_a_retryable_error`. Both failed without the fix.
 - **Cost:** independent commands of that slot that are in flight on the same connection get `TRYAGAIN` too, or `TIMEDOUT` if a write waits behind them.
 - **Not covered,** and not reproduced: `CLUSTERDOWN` from a server without any map that becomes the primary within the same pipeline.
+- **Review** (a model): no existing test changed. In a rolling restart with up to 200 tasks on one connection, every period of errors ended within 500 ms, and no write was applied twice.

@@ -8,3 +8,4 @@
   `sequential_commands_of_redis_rs_form_no_pipeline` failed with its first version.
 - **Cost:** a client that sends such pipelines or concurrent commands to one slot back to back gets `TIMEDOUT` instead of `MOVED` for up to 500 ms after a change of primary. Those requests have no effect.
 - **Open:** a longer gap, or one behind a single request or fewer bytes. A new pipeline has the same bytes, and must get `MOVED` at some time. **Test:** `known_issue_long_gap_ends_a_pipeline_of_redis_rs`.
+- **Review** (a model): no existing test changed. The cost [fails requests in a rolling restart](bug-N5-r5-stock-2-concurrent-commands-fail-in-a-restart.md).

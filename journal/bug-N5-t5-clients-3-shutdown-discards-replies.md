@@ -6,4 +6,5 @@
 - **Test:** `stopping_server_finishes_the_replies_of_a_pipeline`, which failed without the fix.
 - **Cost:** a client that does not read its replies delays a stop by 4 s.
 - **Open:** slower pipelines, because a stop must end. **Test:** `known_issue_stopping_server_discards_replies_after_the_hold_timeout`.
-  The server also does not detect a client that is still sending while all replies fit in the socket buffers.
+- **Review** (a model): no existing test changed. The tester's script gave exactly 40,000 items. The exit took 0.6 to 0.7 s with an idle client, a partial command, a blocked pop with commands behind it,
+  an open transaction and `valkey-benchmark -P 200`. The fix missed [a client that is still sending](bug-N5-r5-stock-1-shutdown-interrupts-an-arriving-pipeline.md).

@@ -71,6 +71,7 @@ impl Server {
         if connection.barrier == Barrier::Closing {
             return;
         }
+        connection.pipelines.record_input(bytes.len(), self.now);
         if is_first_in_line && connection.input.is_empty() {
             let (consumed_bytes, stop) = self.execute_input(host, id, bytes);
             let Some(connection) = self.clients.modify_connection(id) else { return };

@@ -37,7 +37,7 @@ const MAX_REFUSAL_DURATION: Duration = Duration::from_secs(30);
 const MAX_DIGEST_COUNT: usize = 16;
 /// A lower bound of the payload of a full TCP segment.
 const MIN_SEGMENT_BYTES: usize = 512;
-/// How long after its last logged write or first retryable reply a pipeline of redis-rs can continue on an idle connection.
+/// The longest assumed time between two TCP segments of a pipeline. The refusals for redis-rs count it from the last logged write or first retryable reply.
 const MAX_SEGMENT_GAP: Duration = Duration::from_millis(500);
 
 /// A pipeline of redis-py that may still be arriving, and of which a request has been redirected.
@@ -96,6 +96,8 @@ pub(crate) struct Pipelines {
     /// Whether the connection is idle, but its latest pipeline may continue until `continuation_deadline`.
     is_suspended: bool,
     continuation_deadline: Instant,
+    /// [`MAX_SEGMENT_GAP`] after the latest input that can have filled a TCP segment.
+    next_segment_deadline: Instant,
     /// The slots of the misrouted writes since `misrouted_at`.
     misrouted_slots: BTreeSet<Slot>,
     misrouted_at: Instant,
@@ -107,6 +109,18 @@ pub(crate) struct Pipelines {
 }
 
 impl Pipelines {
+    #[inline]
+    pub(crate) fn record_input(&mut self, input_bytes: usize, now: Instant) {
+        if input_bytes >= MIN_SEGMENT_BYTES {
+            self.next_segment_deadline = now + MAX_SEGMENT_GAP;
+        }
+    }
+
+    /// Returns whether the client may still be sending a pipeline at `now`.
+    pub(crate) fn may_receive_segment(&self, now: Instant) -> bool {
+        now < self.next_segment_deadline
+    }
+
     #[inline]
     pub(crate) fn has_open_pipeline(&self) -> bool {
         self.open_slot.is_some()

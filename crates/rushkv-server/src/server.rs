@@ -459,8 +459,11 @@ impl Server {
         // A library repeats the writes whose replies it has not received.
         if let Phase::Lingering(end) | Phase::FinishingPipelines(end) = self.phase {
             let has_unfinished_pipeline = self.clients.iter_connections().any(|(_, connection)| {
+                // Tools such as valkey-benchmark send no library name, and can ignore redirects.
+                let is_sending = !connection.description.library_name.is_empty()
+                    && connection.pipelines.may_receive_segment(self.now);
                 !connection.is_native
-                    && (connection.has_backlog || connection.output.get_sendable_bytes() > 0)
+                    && (is_sending || connection.has_backlog || connection.output.get_sendable_bytes() > 0)
             });
             self.phase =
                 if has_unfinished_pipeline { Phase::FinishingPipelines(end) } else { Phase::Lingering(end) };

@@ -292,3 +292,48 @@ fn stopping_server_finishes_the_replies_of_a_pipeline() {
 fn known_issue_stopping_server_discards_replies_after_the_hold_timeout() {
     assert_replies_outlast_shutdown(6_000);
 }
+
+/// Sends `request_bytes` every 100 ms to a stopping primary, and returns the number of requests until the connection closes.
+fn count_requests_during_shutdown(library_name: Option<&str>, request_bytes: usize) -> usize {
+    let mut script = Script::start_cluster(1, |_| {});
+    let primary = script.get_primary();
+    let session = match library_name {
+        Some(name) => script.open_library_session(primary, name),
+        None => script.open_session(primary),
+    };
+    script.inject_fault(&[primary], FaultKind::Shutdown, 9_000);
+    (1..=80)
+        .find(|_| {
+            script.send_lines(session, &format!("RPUSH {{p}} {}", "v".repeat(request_bytes)));
+            script.run_for(100);
+            script.simulation.operator.sessions[&session].1
+        })
+        .expect("the server exits within 8 s")
+}
+
+#[test]
+fn stopping_server_waits_for_a_pipeline_that_is_still_arriving() {
+    for (library_name, request_bytes, expected_counts) in
+        [(Some("redis-py"), 4_000, 45..50), (Some("redis-py"), 10, 5..10), (None, 4_000, 5..10)]
+    {
+        let request_count = count_requests_during_shutdown(library_name, request_bytes);
+        assert!(
+            expected_counts.contains(&request_count),
+            "{library_name:?} sent {request_count} requests of {request_bytes} bytes"
+        );
+    }
+}
+
+#[test]
+#[should_panic(expected = "the independent command got TIMEDOUT")]
+fn known_issue_command_of_redis_rs_fails_behind_concurrent_writes_at_a_graceful_stop() {
+    let mut script = Script::start_cluster(1, |_| {});
+    let primary = script.get_primary();
+    let session = script.open_library_session(primary, "redis-rs");
+    assert_eq!(execute_pipeline(&mut script, session, "SET {p} 1", 100), ["OK"]);
+    script.inject_fault(&[primary], FaultKind::Shutdown, 3_000);
+    script.wait_until(|script| script.get_primary() != primary);
+    script.run_for(50);
+    let reply = script.execute_in_session(session, "GET {p}");
+    assert!(reply == "MOVED", "the independent command got {reply}");
+}
