@@ -13,3 +13,5 @@
   clients, although a process that closes a file meanwhile rightly serves one. Now each of the 60 must be served or refused, and more than 30 refused.
   These tests no longer reach `EMFILE`, so `reserve_refuses_a_connection_only_if_descriptors_are_exhausted` covers that refusal.
 - **Cost:** one `getrlimit` per accepted client.
+- **Review** by a second tester (a model): the replacements check all 60 replies in place of 10, and the free descriptor, so they are as strict. Both passed 289 of 289 runs on a loaded machine.
+  They no longer show that the two accept loops call `refuse_connection` after `EMFILE`.

@@ -153,7 +153,11 @@ impl Replicator {
                 replica.log.get_last().epoch.max(replica.recovery_epoch) > configuration.epoch
             })
         });
-        if has_later_log {
+        // A removed store exits instead. Its logs may belong to a history that the operator has rolled back.
+        let is_removed = delta.stores.iter().any(|record| {
+            record.member.store == self.context.member.store && record.state == StoreState::Removed
+        });
+        if has_later_log && !is_removed {
             tracing::warn!(revision = delta.revision, "ignoring a map that is older than the logs");
             self.promise.min_revision = delta.revision.saturating_add(1);
         }

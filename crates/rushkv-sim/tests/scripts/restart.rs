@@ -5,7 +5,7 @@ use rushkv_sim::Simulation;
 use rushkv_sim::plan::{DataLoss, FaultKind, Plan};
 use rushkv_types::control::{FromManager, ManagerReply};
 use rushkv_types::frame::{FrameKind, encode_frame};
-use rushkv_types::{ClusterId, MapDelta, PartitionId};
+use rushkv_types::{ClusterId, MapDelta, PartitionId, StoreState};
 
 use crate::harness::{CRASH, MANAGERS, POWER_LOSS, Script, run_adjusted_script, run_script};
 
@@ -36,6 +36,33 @@ fn empty_server_does_not_join_a_cluster_that_sends_to_its_address() {
         assert_eq!(world.run_turn_with_frame(emptied, cluster.get_node(emptied).unwrap(), &frame), None);
         script.wait_until(|script| script.is_verified_member(emptied));
     });
+}
+
+/// The map is injected, because the oracles reject managers that continue from an earlier revision.
+#[test]
+fn removed_server_exits_although_its_log_is_later_than_the_map() {
+    let mut script = Script::start_cluster(1, |_| {});
+    let ([primary, _, removed], map) = (script.get_members(), script.simulation.cluster.map.clone());
+    script.inject_fault(&[primary], CRASH, 500);
+    script.run_for(5_000);
+    assert_eq!(script.execute_command("SET {s}:a abandoned"), "OK");
+    script.cut_link(&[removed], &MANAGERS, 5_000);
+    script.inject_fault(&[removed], POWER_LOSS, 10);
+    script.run_for(1_000);
+    let Simulation { world, cluster, .. } = &mut script.simulation;
+    let mut stores: Vec<_> = map.stores.values().cloned().collect();
+    let address = &world.machines[removed].client_address;
+    stores.iter_mut().find(|record| record.info.client_address == *address).unwrap().state =
+        StoreState::Removed;
+    let partitions = map.iter_partition_ids().zip(map.partitions.iter().cloned()).collect();
+    let message = FromManager {
+        cluster: cluster.get_replicator(removed).unwrap().get_cluster(),
+        sender: "manager:7300".to_owned(),
+        reply: ManagerReply::Map(MapDelta { base_revision: 0, revision: map.revision, stores, partitions }),
+    };
+    let frame = encode_frame(FrameKind::FromManager, &message);
+    let exit = world.run_turn_with_frame(removed, cluster.get_node(removed).unwrap(), &frame);
+    assert!(format!("{exit:?}").contains("was removed from the cluster"), "{exit:?}");
 }
 
 #[test]
