@@ -1,5 +1,6 @@
 //! Transactions of libraries that reconnect between `WATCH` and `MULTI`.
 
+use std::path::Path;
 use std::process::Command;
 
 use crate::blocking::{create_late_write_settings, start_cluster_without_failover};
@@ -155,28 +156,34 @@ fn lost_watch_causes_a_refusal_if_the_application_had_replaced_the_library_name(
     }
 }
 
+/// Starts a cluster with the further user of `user_arguments`, and returns it with its credentials directory.
+fn start_cluster_with_user(directory: &Path, user_arguments: &[&str]) -> (Cluster, String) {
+    let credentials = directory.join("credentials").display().to_string();
+    for arguments in
+        [vec!["create", &credentials, "--plaintext"], [&["add-user", &credentials], user_arguments].concat()]
+    {
+        assert!(Command::new(BINARY).arg("credentials").args(arguments).output().unwrap().status.success());
+    }
+    // A new primary would count an open watch as lost.
+    let mut settings = disable_failover(create_late_write_settings(60_000));
+    settings.extra_arguments.push(format!("--credentials={credentials}"));
+    (Cluster::start(BINARY.as_ref(), &directory.join("cluster"), settings).unwrap(), credentials)
+}
+
+fn connect_as_user(address: &str, credentials: &str, user: &str) -> PlainClient {
+    let password = std::fs::read_to_string(format!("{credentials}/clients/{user}/password")).unwrap();
+    let (mut client, command) = (PlainClient::connect(address), format!("AUTH {user} {}", password.trim()));
+    client.assert_replies(&[(&command, "OK"), ("CLIENT SETINFO LIB-NAME node-redis", "OK")]);
+    client
+}
+
 #[test]
 fn watch_of_another_user_causes_a_refusal_only_after_its_loss() {
     let directory = create_memory_directory();
-    let credentials = directory.path().join("credentials").display().to_string();
-    for arguments in [
-        vec!["create", &credentials, "--plaintext"],
-        vec!["add-user", &credentials, "second", "--role", "read-write"],
-    ] {
-        assert!(Command::new(BINARY).arg("credentials").args(arguments).output().unwrap().status.success());
-    }
-    // A new primary would count the open watch as lost.
-    let mut settings = disable_failover(create_late_write_settings(60_000));
-    settings.extra_arguments.push(format!("--credentials={credentials}"));
-    let cluster = Cluster::start(BINARY.as_ref(), &directory.path().join("cluster"), settings).unwrap();
+    let (cluster, credentials) =
+        start_cluster_with_user(directory.path(), &["second", "--role", "read-write"]);
     let proxy = Proxy::start(&cluster, &["--plaintext", "--credentials", &format!("{credentials}/node")]);
-    let connect_user = |address: &str, user: &str| {
-        let password = std::fs::read_to_string(format!("{credentials}/clients/{user}/password")).unwrap();
-        let (mut client, command) =
-            (PlainClient::connect(address), format!("AUTH {user} {}", password.trim()));
-        client.assert_replies(&[(&command, "OK"), ("CLIENT SETINFO LIB-NAME node-redis", "OK")]);
-        client
-    };
+    let connect_user = |address: &str, user: &str| connect_as_user(address, &credentials, user);
     let server = cluster.list_addresses().remove(0);
     let reply = connect_user(&server, "default").execute_command("GET a");
     for (address, key) in [(parse_redirect(&reply).unwrap_or(&server), "a"), (&proxy.address, "b")] {
@@ -208,24 +215,9 @@ fn known_issue_retry_on_a_new_connection_succeeds_after_another_client_has_close
 #[should_panic(expected = "UNCERTAIN the transaction may have lost a WATCH of slot 3300")]
 fn known_issue_restricted_user_reports_a_lost_watch_of_another_slot() {
     let directory = create_memory_directory();
-    let credentials = directory.path().join("credentials").display().to_string();
-    for arguments in [
-        vec!["create", &credentials, "--plaintext"],
-        vec!["add-user", &credentials, "reader", "--role", "read-only", "--key-prefix", "{a}"],
-    ] {
-        assert!(Command::new(BINARY).arg("credentials").args(arguments).output().unwrap().status.success());
-    }
-    let mut settings = disable_failover(create_late_write_settings(60_000));
-    settings.partition_count = 1;
-    settings.extra_arguments.push(format!("--credentials={credentials}"));
-    let cluster = Cluster::start(BINARY.as_ref(), &directory.path().join("cluster"), settings).unwrap();
-    let connect_user = |address: &str, user: &str| {
-        let password = std::fs::read_to_string(format!("{credentials}/clients/{user}/password")).unwrap();
-        let (mut client, command) =
-            (PlainClient::connect(address), format!("AUTH {user} {}", password.trim()));
-        client.assert_replies(&[(&command, "OK"), ("CLIENT SETINFO LIB-NAME node-redis", "OK")]);
-        client
-    };
+    let user_arguments = ["reader", "--role", "read-only", "--key-prefix", "{a}"];
+    let (cluster, credentials) = start_cluster_with_user(directory.path(), &user_arguments);
+    let connect_user = |address: &str, user: &str| connect_as_user(address, &credentials, user);
     let server = cluster.list_addresses().remove(0);
     let reply = connect_user(&server, "default").execute_command("GET b");
     let primary = parse_redirect(&reply).unwrap_or(&server);
