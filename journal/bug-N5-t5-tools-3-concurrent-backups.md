@@ -6,3 +6,4 @@
 - **Fix:** before its first write, a backup creates the file of partition 0 exclusively, so all but one fail. A marker file at the start would have prevented the retry of a backup that was interrupted while it waited.
 - **Test:** `refuses_a_directory_that_another_backup_has_claimed_during_an_outage`.
 - **Cost:** none. Either backup may be the one that fails.
+- **Review** (by a model): no existing test was changed. The new test fails without the fix, and passed 24 of 24 runs on a loaded machine.

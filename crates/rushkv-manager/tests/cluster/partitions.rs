@@ -273,6 +273,44 @@ fn data_loss_is_accepted_after_the_removal_or_timeout_of_the_only_copy() {
 }
 
 #[test]
+#[should_panic(expected = "the recovery ignores the log of its preview")]
+fn known_issue_forced_recovery_ignores_a_restarted_member_after_a_pause_of_30_s() {
+    let (mut cluster, [primary, first, second, _]) = create_cluster(7);
+    cluster.wipe_server(primary);
+    cluster.wipe_server(first);
+    restart_at_version(&mut cluster, second, 7, false);
+    assert_no_recovery(&mut cluster);
+    let preview =
+        cluster.run_admin(&AdminRequest::Recover { partitions: Vec::new(), accept_data_loss: false });
+    assert!(
+        matches!(&preview, AdminReply::Recovery { partitions, .. } if partitions[0].last_version == Version(7)),
+        "{preview:?}"
+    );
+    cluster.servers[second].is_stopped = true;
+    cluster.run_for(31_000);
+    let reply = force_recovery(&mut cluster);
+    assert!(
+        matches!(reply, AdminReply::Error { .. }),
+        "the recovery ignores the log of its preview: {reply:?}"
+    );
+}
+
+#[test]
+#[should_panic(expected = "the recovery ignores the paused primary")]
+fn known_issue_forced_recovery_ignores_a_verified_member_after_a_pause_of_3_s() {
+    let (mut cluster, [primary, first, second, _]) = create_cluster(7);
+    cluster.wipe_server(first);
+    cluster.wipe_server(second);
+    cluster.servers[primary].is_stopped = true;
+    cluster.run_for(2_500);
+    let reply = force_recovery(&mut cluster);
+    assert!(matches!(reply, AdminReply::Error { .. }), "{reply:?}");
+    cluster.run_for(1_500);
+    let reply = force_recovery(&mut cluster);
+    assert!(matches!(reply, AdminReply::Error { .. }), "the recovery ignores the paused primary: {reply:?}");
+}
+
+#[test]
 fn data_loss_is_refused_while_an_unfit_member_runs() {
     let (mut cluster, [primary, first, second, _]) = create_cluster(7);
     let recover = AdminRequest::Recover { partitions: vec![PartitionId(0)], accept_data_loss: true };
