@@ -2,10 +2,12 @@
 
 mod common;
 
+use std::fs::File;
 use std::io::{Read, Write};
 use std::net::{Shutdown, TcpListener, TcpStream};
+use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
-use std::process::{Command, Stdio};
+use std::process::{Child, Command, Stdio};
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use anyhow::ensure;
@@ -271,6 +273,58 @@ fn refuses_a_directory_that_another_backup_has_claimed_during_an_outage() {
     assert!(!output.status.success() && message.contains("is not empty"), "{output:?}");
     assert_eq!(std::fs::read_to_string(&path).unwrap(), "another backup");
     assert_eq!(directory.read_dir().unwrap().count(), 1);
+}
+
+/// Replaces the file at `path` with a new FIFO.
+fn create_fifo(path: &Path) {
+    std::fs::remove_file(path).unwrap();
+    rustix::fs::mkfifoat(rustix::fs::CWD, path, rustix::fs::Mode::RWXU).unwrap();
+}
+
+/// Returns the write end of the FIFO at `path`. Its reader blocks until that is dropped. The next reader gets a new FIFO.
+fn wait_for_reader(path: &Path) -> File {
+    let open_fifo = || Ok(File::options().write(true).custom_flags(libc::O_NONBLOCK).open(path)?);
+    let writer = wait_until(TIMEOUT, open_fifo).unwrap();
+    create_fifo(path);
+    writer
+}
+
+#[test]
+fn restore_refuses_a_cluster_that_gets_a_key_or_another_restore_while_it_checks_the_files() {
+    let (database, directory) = (Database::start(3, 2), tempfile::tempdir().unwrap());
+    // The key `a` is in partition 1. A FIFO replaces the empty file of partition 0, to block each pass over the files.
+    database.fill_collection("LPUSH", "a", 10);
+    database.run_admin("backup", directory.path()).unwrap();
+    let expected = database.read_key(b"a");
+    database.execute_command(&["DEL", "a"]);
+    let path = directory.path().join("partition-00000.resp");
+    create_fifo(&path);
+    let start_restore = || {
+        let mut command = database.cluster.create_tool_command("admin");
+        command.args(["restore", "--parallelism=1"]).arg(directory.path());
+        (command.stdout(Stdio::null()).stderr(Stdio::piped()).spawn().unwrap(), wait_for_reader(&path))
+    };
+    let assert_refused = |(restore, writer): (Child, File), expected_message: &str| {
+        drop(writer);
+        let output = restore.wait_with_output().unwrap();
+        let message = String::from_utf8_lossy(&output.stderr);
+        assert!(!output.status.success() && message.contains(expected_message), "{output:?}");
+    };
+    let (first, second, (third, check_writer)) = (start_restore(), start_restore(), start_restore());
+    database.execute_command(&["SET", "b", "value"]);
+    assert_refused(first, "not empty: it has 1 keys");
+    database.execute_command(&["DEL", "b"]);
+
+    drop(check_writer);
+    let restore_writer = wait_for_reader(&path);
+    std::fs::remove_file(&path).unwrap();
+    File::create(&path).unwrap();
+    assert_refused(second, "not empty: another restore");
+    drop(restore_writer);
+    let output = third.wait_with_output().unwrap();
+    assert!(output.status.success(), "{output:?}");
+    assert_eq!(database.read_key(b"a"), expected);
+    assert_eq!(database.execute_command(&["EXISTS", "rushkv:restore-in-progress"]), Reply::Integer(0));
 }
 
 #[test]

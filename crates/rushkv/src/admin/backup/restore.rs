@@ -19,6 +19,8 @@ const BATCH_COMMANDS: usize = 128;
 const BATCH_BYTES: usize = 64 << 10;
 /// A long key counts toward the size of a write once per element. A batch counts it once per argument.
 const BATCH_NAME_BYTES: usize = 8 << 20;
+/// Exists in the target cluster from before the first write of a restore until after its last one.
+const LOCK_KEY: &str = "rushkv:restore-in-progress";
 
 /// Fails unless the backup is complete and undamaged. It needs no cluster.
 pub fn check_backup(options: &BackupOptions, is_json: bool) -> anyhow::Result<()> {
@@ -50,9 +52,9 @@ pub async fn restore_backup(
     (config.settings.call_timeout, config.settings.max_queue_delay) = (RETRY_TIMEOUT, Duration::MAX);
     let client = &AdminClient::new(config);
     // The first check fails early, and the second covers the time that reading the files takes.
-    require_empty_cluster(client).await?;
+    require_empty_cluster(client, 0).await?;
     check_files(options, &manifest).context("nothing was restored")?;
-    require_empty_cluster(client).await?;
+    lock_empty_cluster(client).await?;
 
     let (workers, config) =
         (Workers::new("restoring", manifest.partition_count, options), client.get_config());
@@ -80,14 +82,41 @@ pub async fn restore_backup(
     workers
         .map_partitions(|| Client::new(config.clone()), restore_file)
         .context("the restore is incomplete; empty the cluster before repeating it")?;
+    unlock_cluster(client).await.context("all keys were restored")?;
     print_summary("restored", &options.directory, &manifest, is_json)
 }
 
-async fn require_empty_cluster(client: &AdminClient) -> anyhow::Result<()> {
+/// Creates [`LOCK_KEY`], which only one of several concurrent restores can do. Fails if the cluster has another key.
+async fn lock_empty_cluster(client: &AdminClient) -> anyhow::Result<()> {
+    let reply = execute_command(client, &["SET", LOCK_KEY, "", "NX"]).await;
+    let reply = reply.with_context(|| format!("cannot create the key {LOCK_KEY}; nothing was restored"))?;
+    ensure!(
+        reply.as_bytes() == Some(b"OK"),
+        "the cluster is not empty: another restore has created the key {LOCK_KEY}; nothing was restored"
+    );
+    let result = require_empty_cluster(client, 1).await;
+    if result.is_err() {
+        unlock_cluster(client).await.context("nothing was restored")?;
+    }
+    result
+}
+
+async fn unlock_cluster(client: &AdminClient) -> anyhow::Result<()> {
+    let reply = execute_command(client, &["DEL", LOCK_KEY]).await;
+    reply.map(drop).with_context(|| format!("cannot delete the key {LOCK_KEY}"))
+}
+
+/// Executes `arguments` exactly once. It uses a new [`Client`], because [`Workers`] blocks this thread between calls.
+async fn execute_command(client: &AdminClient, arguments: &[&str]) -> anyhow::Result<Reply<'static>> {
+    Ok(Client::new(client.get_config().clone()).execute_command(arguments).await?.reply)
+}
+
+/// Fails if the cluster has more keys than the `lock_key_count` that this restore has created.
+async fn require_empty_cluster(client: &AdminClient, lock_key_count: i64) -> anyhow::Result<()> {
     let client = Client::new(client.get_config().clone());
     let key_count = async { Keyspace::open(&client).await?.count_keys().await };
-    let key_count = key_count.await.context("cannot count the keys of the cluster")?;
-    ensure!(key_count == 0, "the cluster is not empty: it has {key_count} keys; nothing was restored");
+    let key_count = key_count.await.context("cannot count the keys of the cluster")? - lock_key_count;
+    ensure!(key_count <= 0, "the cluster is not empty: it has {key_count} keys; nothing was restored");
     Ok(())
 }
 
