@@ -8,3 +8,4 @@
 - **Test:** `removed_server_exits_although_its_log_is_later_than_the_map`. The tester's script passes.
 - **Open** if that server was not removed. Its map and logs look the same as with outdated managers, so no fix was attempted. The rebuild prefers its logs, and those partitions wait for `--accept-data-loss`.
   There is no expected failure, because the simulator's oracles reject managers that continue from an earlier revision.
+- **Review** (a model): no existing test changed. On real processes the removed server exits, and outdated managers can still be rebuilt without loss.

@@ -6,3 +6,5 @@
 - **Test:** `stopping_server_waits_for_a_pipeline_that_is_still_arriving`, which failed without the fix. On real processes, the list then had exactly 5,000 items in three runs.
 - **Cost:** a library that keeps sending such input to a stopping server delays its exit by up to 4 s.
 - **Open:** a pipeline that takes longer, pauses for 500 ms, or has no library name.
+  **Tests:** `known_issue_stopping_server_interrupts_a_pipeline_that_pauses` and `known_issue_stopping_server_interrupts_a_pipeline_without_a_library_name`.
+- **Review** (a model): no existing test changed. In 8 restarts under single writes and pipelines of 4 kB values from redis-py, each exit took 0.6 s, and no write failed or was applied twice.

@@ -325,6 +325,28 @@ fn stopping_server_waits_for_a_pipeline_that_is_still_arriving() {
 }
 
 #[test]
+#[should_panic(expected = "the server has exited within the pipeline")]
+fn known_issue_stopping_server_interrupts_a_pipeline_without_a_library_name() {
+    let request_count = count_requests_during_shutdown(None, 4_000);
+    assert!(request_count >= 45, "the server has exited within the pipeline, after {request_count} requests");
+}
+
+#[test]
+#[should_panic(expected = "the server has exited within a pause of 1 s")]
+fn known_issue_stopping_server_interrupts_a_pipeline_that_pauses() {
+    let mut script = Script::start_cluster(1, |_| {});
+    let primary = script.get_primary();
+    let session = script.open_library_session(primary, "redis-py");
+    script.send_lines(session, &format!("RPUSH {{p}} {}", "v".repeat(4_000)));
+    script.run_for(50);
+    script.inject_fault(&[primary], FaultKind::Shutdown, 9_000);
+    script.run_for(950);
+    let (input, is_closed) = &script.simulation.operator.sessions[&session];
+    assert!(input.ends_with(b":1\r\n"), "the first write of the pipeline was not applied");
+    assert!(!is_closed, "the server has exited within a pause of 1 s");
+}
+
+#[test]
 #[should_panic(expected = "the independent command got TIMEDOUT")]
 fn known_issue_command_of_redis_rs_fails_behind_concurrent_writes_at_a_graceful_stop() {
     let mut script = Script::start_cluster(1, |_| {});
