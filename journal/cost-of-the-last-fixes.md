@@ -15,3 +15,14 @@ The first run of each series had failovers without a fault (614 on 0822573, and 
 
 The second series was run because both commits of the first were far slower than [the earlier measurement](cost-of-the-later-fixes.md) of 5cd07a2. That commit again had the lower median,
 so a change between it and 0822573 may have a cost at this rate. The extra probes of e7ce4d3 are a guess that was not tested. Three runs with this spread do not establish it.
+
+## A third series, of 0822573 and 932a258
+
+| Rate | Figure | 0822573 | 932a258 |
+|---|---|---|---|
+| 200,000 ops/s | Read p99 | 1.25, 1.18, 1.09 | 1.17, 1.13, 1.23 |
+| | Write p99 | 2.56, 2.44, 2.31 | 2.32, 3.90, 2.76 |
+| 600,000 ops/s | Read p99 | 54, 51, 17 | 37, 8.2, 5.4 |
+| | Write p99 | 36, 18, 12 | 14, 8.2, 6.7 |
+
+0822573 was far faster at 600,000 ops/s than in the first series, so the spread between series exceeds that between commits.

@@ -130,7 +130,10 @@ pub async fn serve_connection(
         authentication_timer: AuthenticationTimer::default(),
         confirmed_at: Instant::now(),
     };
-    connection.serve_requests().await?;
+    let result = connection.serve_requests().await;
+    // This records the loss of an open watch, which must precede the reconnect that the close causes.
+    drop(connection.session);
+    result?;
     connection.socket.close_stream().await
 }
 

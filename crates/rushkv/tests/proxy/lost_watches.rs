@@ -198,6 +198,20 @@ fn watch_of_another_user_causes_a_refusal_only_after_its_loss() {
 }
 
 #[test]
+fn watch_is_lost_before_its_client_sees_the_end_of_the_connection() {
+    let directory = create_memory_directory();
+    let (cluster, credentials) =
+        start_cluster_with_user(directory.path(), &["second", "--role", "read-write"]);
+    let proxy = Proxy::start(&cluster, &["--plaintext", "--credentials", &format!("{credentials}/node")]);
+    let mut watching_client = connect_as_user(&proxy.address, &credentials, "default");
+    watching_client.assert_replies(&[("WATCH a", "OK")]);
+    // After a protocol error, the proxy lingers until the client closes its side too.
+    watching_client.assert_replies(&[("*x", "-ERR Protocol error")]);
+    assert_eq!(watching_client.read_reply(), None);
+    assert_transaction_reply(&mut connect_as_user(&proxy.address, &credentials, "second"), "a", REFUSAL);
+}
+
+#[test]
 #[should_panic(expected = "the retry got -UNCERTAIN")]
 fn known_issue_retry_on_a_new_connection_succeeds_after_another_client_has_closed_with_a_watch() {
     let cluster = TestCluster::start(3);
