@@ -201,10 +201,11 @@ impl Simulation {
                         status.partitions.iter().find(|p| p.problem.is_some() || p.backups.len() != 2);
                     let replicas =
                         unhealthy.map(|partition| self.describe_replicas(partition.id)).unwrap_or_default();
-                    let (moves, managers) = (status.pending_moves, &status.managers);
+                    let (moves, managers, warnings) =
+                        (status.pending_moves, &status.managers, &status.warnings);
                     (
                         unhealthy.map(|p| p.id),
-                        format!("{moves} pending moves, {managers:?}, {unhealthy:?}{replicas}"),
+                        format!("{moves} pending moves, {warnings:?}, {managers:?}, {unhealthy:?}{replicas}"),
                     )
                 }
                 result => (None, format!("admin status returned {result:?}")),

@@ -89,6 +89,12 @@ fn known_issue_primary_with_a_delay_below_the_timeout_keeps_its_role() {
 }
 
 #[test]
+#[should_panic(expected = "because wall clocks disagree")]
+fn known_issue_unlinked_peer_prolongs_a_clock_disagreement() {
+    run_known_issue_plan("clock_disagreement_with_an_unlinked_peer");
+}
+
+#[test]
 #[should_panic(expected = "no write and read completed within 10 s")]
 fn known_issue_lossy_primary_with_one_backup_keeps_its_role() {
     run_known_issue_plan("lossy_primary_with_one_backup");
