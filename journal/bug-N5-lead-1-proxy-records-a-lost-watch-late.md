@@ -7,3 +7,6 @@
 - **Fix:** the session is dropped before the socket, after an error too. With the same delay, 3 of 3 runs pass.
 - **Test:** `watch_is_lost_before_its_client_sees_the_end_of_the_connection`, which failed 3 of 3 runs without the fix and needs no delay.
 - **Cost:** none.
+- **Review** by a tester (a model): after a protocol error or an HTTP line, 400 of 400 such transactions were applied before the fix, and 0 of 800 after it.
+  By reading, an aborted task still closed the socket first, so the fields were reordered; that window was never reproduced and has no test.
+  Another proxy learns of the loss asynchronously, and missed 0 of 600.

@@ -99,9 +99,10 @@ impl AuthenticationTimer {
 }
 
 struct Connection<Stream> {
+    /// Precedes `socket`, so that an aborted task also records a lost watch before the close.
+    session: Session,
     socket: Socket<Stream>,
     parser: RequestParser,
-    session: Session,
     account: MemoryAccount,
     /// Whether the connection may receive the rest of a large request, and is charged for it and its copy in advance.
     has_input_grant: bool,
