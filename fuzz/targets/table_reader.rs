@@ -1,7 +1,7 @@
 //! The reader of RocksDB's tables, on blocks that are malformed and have correct checksums.
 #![no_main]
 
-use rushkv_runtime::TableFuzzer;
+use rushkv_engine::TableFuzzer;
 
 thread_local!(static FUZZER: TableFuzzer = TableFuzzer::default());
 

@@ -1,0 +1,244 @@
+//! `RKV.EXPORT`: the server's side of a backup.
+//!
+//! | Request | Reply |
+//! |---|---|
+//! | `VERSION partition` | The commit version, read under the lease |
+//! | `OPEN partition min_version` | `[id, version]` of an engine snapshot, or `TRYAGAIN` until a checkpoint covers `min_version` |
+//! | `READ id chunk_index` | `[commands, CRC32C, key count so far, is_last]` |
+//! | `TOUCH id` | 1 after restarting the export's idle timeout, or 0 if it is not open |
+//!
+//! A tool reads the versions of all partitions first, so one checkpoint per server serves a whole backup.
+//! The engine holds only committed entries, so an open export stays valid if this server is demoted.
+
+use std::collections::BTreeMap;
+
+use rushkv_resp::{Protocol, ReplyWriter};
+use rushkv_store::ExportCursor;
+use rushkv_types::driver::{Host, JobLane};
+use rushkv_types::storage::{SnapshotId, Storage, StorageError, StorageResult};
+use rushkv_types::{Duration, Instant, PartitionId, ReplicaId, Version};
+
+use crate::Server;
+use crate::executor::execution::Submission;
+use crate::executor::request::{Operation, Origin, RequestHeader};
+use crate::executor::waiting::Wait;
+use crate::frontend::connection::Barrier;
+use crate::frontend::local::{CommandResult, Invocation, parse_integer_argument};
+
+const CHUNK_BYTES: usize = 256 << 10;
+const MAX_EXPORT_COUNT: usize = 256;
+/// A snapshot keeps overwritten data on disk, so an export that is neither read nor touched for this long is closed.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
+
+type ExportId = u64;
+
+/// The exports of one server.
+#[derive(Default)]
+pub(crate) struct Exports {
+    /// The exports that wait for a `READ`. A running job owns its export.
+    idle: BTreeMap<ExportId, (Export, Instant)>,
+    running_count: usize,
+    opened_count: u32,
+}
+
+pub(crate) struct Export {
+    id: ExportId,
+    snapshot: SnapshotId,
+    cursor: ExportCursor,
+    next_index: u64,
+}
+
+/// The output of an export's job.
+pub(crate) enum ExportCompletion {
+    Opened { origin: Origin, partition: PartitionId, replica: ReplicaId, snapshot: SnapshotId },
+    ChunkRead { origin: Origin, export: Export, reply: StorageResult<Vec<u8>> },
+    Closed,
+}
+
+impl Exports {
+    fn submit_job(
+        &mut self,
+        host: &mut dyn Host,
+        lane: JobLane,
+        job: impl FnOnce(Storage<'_>) -> ExportCompletion + Send + 'static,
+    ) {
+        self.running_count += 1;
+        host.submit_job(lane, Box::new(move |storage| Box::new(job(storage))));
+    }
+
+    fn close_snapshot(&mut self, host: &mut dyn Host, snapshot: SnapshotId) {
+        self.submit_job(host, JobLane::Bulk, move |storage| {
+            storage.engine.close_snapshot(snapshot);
+            ExportCompletion::Closed
+        });
+    }
+
+    /// Closes the exports that have timed out, and returns the time at which the next one does.
+    #[inline]
+    pub(crate) fn expire_idle(&mut self, host: &mut dyn Host, now: Instant) -> Instant {
+        if self.idle.is_empty() {
+            return Instant::NEVER;
+        }
+        let expired: Vec<_> = self.idle.extract_if(.., |_, (_, deadline)| *deadline <= now).collect();
+        for (_, (export, _)) in expired {
+            host.count_event("server_export_abandoned");
+            self.close_snapshot(host, export.snapshot);
+        }
+        self.idle.values().map(|(_, deadline)| *deadline).min().unwrap_or(Instant::NEVER)
+    }
+}
+
+impl Export {
+    fn read_reply(&mut self, storage: Storage<'_>) -> StorageResult<Vec<u8>> {
+        let commands = self.cursor.read_chunk(storage.engine, CHUNK_BYTES)?;
+        self.next_index += 1;
+        let mut reply = Vec::new();
+        let mut writer = ReplyWriter::new(&mut reply, Protocol::Resp2);
+        writer.write_array_header(4);
+        writer.write_bulk(&commands);
+        writer.write_unsigned(crc32c::crc32c(&commands).into());
+        writer.write_unsigned(self.cursor.get_key_count());
+        writer.write_unsigned(self.cursor.is_finished().into());
+        Ok(reply)
+    }
+}
+
+pub(crate) fn run_export(server: &mut Server, call: &mut Invocation<'_>) -> CommandResult {
+    let origin = Origin::new_ordered(call.connection);
+    let parse_unsigned = |argument| -> CommandResult<u64> {
+        Ok(parse_integer_argument(argument)?.try_into().map_err(|_| "ERR value is negative")?)
+    };
+    let (partition, operation) = match (&*call.get_subcommand(), &call.arguments[2..]) {
+        ("version", [partition]) => (partition, Operation::GetCommitVersion),
+        ("open", [partition, version]) => {
+            (partition, Operation::OpenExport(Version(parse_unsigned(version)?)))
+        }
+        ("read", [id, index]) => {
+            server.read_export(call.host, origin, parse_unsigned(id)?, parse_unsigned(index)?)?;
+            server.get_caller(call).barrier = Barrier::EarlierReplies;
+            return Ok(());
+        }
+        ("touch", [id]) => {
+            let export = server.exports.idle.get_mut(&parse_unsigned(id)?);
+            let is_open = export.map(|(_, deadline)| *deadline = server.now + IDLE_TIMEOUT).is_some();
+            call.writer.write_integer(is_open.into());
+            return Ok(());
+        }
+        _ => return Err(call.create_subcommand_error(&["open", "read", "touch", "version"])),
+    };
+    let partition = server.parse_partition(partition)?;
+    server.submit_operation(call.host, partition, Submission::new(origin, operation, &[], &[]));
+    Ok(())
+}
+
+impl Server {
+    /// Answers `RKV.EXPORT VERSION` for a served partition.
+    pub(crate) fn send_commit_version(
+        &mut self,
+        host: &mut dyn Host,
+        header: &RequestHeader,
+    ) -> Option<Wait> {
+        let status = self.replicator.inspect_replica(header.partition).expect("the partition is served");
+        if !self.confirm_read(host, header) {
+            return Some(Wait::Route(header.partition));
+        }
+        self.send_reply(
+            host,
+            header.origin,
+            Version::NONE,
+            format!(":{}\r\n", status.commit_version).as_bytes(),
+        );
+        None
+    }
+
+    /// Starts or refuses `RKV.EXPORT OPEN` for a served partition.
+    pub(crate) fn open_export(&mut self, host: &mut dyn Host, header: &RequestHeader, min_version: Version) {
+        let &RequestHeader { origin, partition, .. } = header;
+        let status = self.replicator.inspect_replica(partition).expect("the partition is served");
+        if status.commit_version < min_version {
+            let message = format!("ERR partition {partition} has not committed version {min_version}");
+            return self.send_error(host, origin, message);
+        }
+        if status.applied_version < min_version {
+            self.replicator.request_checkpoint();
+            return self.send_error(
+                host,
+                origin,
+                format!("TRYAGAIN partition {partition} awaits a checkpoint"),
+            );
+        }
+        if self.exports.idle.len() + self.exports.running_count >= MAX_EXPORT_COUNT {
+            return self.send_error(host, origin, format!("TRYAGAIN {MAX_EXPORT_COUNT} exports are open"));
+        }
+        let origin = self.defer_reply(origin);
+        // This lane orders the job among checkpoints, so at its completion the snapshot holds exactly the
+        // replica's applied version.
+        self.exports.submit_job(host, JobLane::EngineWrite, move |storage| {
+            let snapshot = storage.engine.open_snapshot();
+            ExportCompletion::Opened { origin, partition, replica: status.replica, snapshot }
+        });
+    }
+
+    fn read_export(
+        &mut self,
+        host: &mut dyn Host,
+        origin: Origin,
+        id: ExportId,
+        index: u64,
+    ) -> CommandResult {
+        if self.exports.idle.get(&id).is_none_or(|(export, _)| export.next_index != index) {
+            return Err(format!("TRYAGAIN export {id} is not open at chunk {index}; open a new one").into());
+        }
+        let (mut export, _) = self.exports.idle.remove(&id).expect("the export is idle");
+        let origin = self.defer_reply(origin);
+        self.exports.submit_job(host, JobLane::Bulk, move |storage| {
+            let reply = export.read_reply(storage);
+            ExportCompletion::ChunkRead { origin, export, reply }
+        });
+        Ok(())
+    }
+
+    pub(crate) fn handle_export_completion(&mut self, host: &mut dyn Host, completion: ExportCompletion) {
+        self.exports.running_count -= 1;
+        let deadline = self.now + IDLE_TIMEOUT;
+        match completion {
+            ExportCompletion::Opened { origin, partition, replica, snapshot } => {
+                let Some(version) = self.replicator.get_snapshot_version(partition, replica) else {
+                    self.exports.close_snapshot(host, snapshot);
+                    return self.refuse_request(host, origin, partition, "is leaving this server");
+                };
+                // An id of an earlier run, or of another store, must not name an export of this run.
+                self.exports.opened_count = self.exports.opened_count.wrapping_add(1);
+                let member = self.replicator.get_member();
+                let seed = rushkv_types::Random::new(member.store.0).draw_u64() ^ member.incarnation;
+                // A rebuild of the managers raises incarnations by 2^31, and a RESP integer has 63 bits.
+                let run_id = rushkv_types::Random::new(seed).draw_u64() >> 33;
+                let id = run_id << 32 | u64::from(self.exports.opened_count);
+                let export =
+                    Export { id, snapshot, cursor: ExportCursor::new(replica, snapshot), next_index: 0 };
+                self.exports.idle.insert(id, (export, deadline));
+                let reply = format!("*2\r\n:{id}\r\n:{version}\r\n");
+                self.send_reply(host, origin, Version::NONE, reply.as_bytes());
+            }
+            ExportCompletion::ChunkRead { origin, export, reply: Ok(reply) } => {
+                self.send_reply(host, origin, Version::NONE, &reply);
+                if export.cursor.is_finished() {
+                    self.exports.close_snapshot(host, export.snapshot);
+                } else {
+                    self.exports.idle.insert(export.id, (export, deadline));
+                }
+            }
+            ExportCompletion::ChunkRead { origin, export, reply: Err(error) } => {
+                self.exports.close_snapshot(host, export.snapshot);
+                // The tables are intact, so the other members may have the same key, and a restart would not change it.
+                if matches!(error, StorageError::Corrupt(_)) {
+                    tracing::error!(%error, "an export failed");
+                    return self.send_error(host, origin, format!("ERR {error}"));
+                }
+                self.send_error(host, origin, format!("TRYAGAIN the server is stopping: {error}"));
+                self.replicator.fail_store(error);
+            }
+            ExportCompletion::Closed => {}
+        }
+    }
+}

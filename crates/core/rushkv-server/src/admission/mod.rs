@@ -1,0 +1,3 @@
+//! The rules that decide whether a request may use the time and the memory of the server yet.
+
+pub(crate) mod long_requests;

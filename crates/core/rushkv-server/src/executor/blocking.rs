@@ -1,0 +1,284 @@
+//! Blocking commands whose keys are absent.
+//!
+//! A blocked request is a parked one, so it has had no effect, and a change of primary just redirects it. Blocking is
+//! not an answer, so it waits for no confirmation.
+//!
+//! A write to a key makes the oldest request that waits for it *ready*. The ready requests of a slot run one at a time,
+//! oldest first, against the pending state. The running one has *precedence*: other writes of the slot wait for it.
+//! Unless it blocks again, it then makes the next request of each of its keys ready. `RKV.ONCE` also waits for the hidden
+//! key of its record, which another attempt may write.
+//!
+//! Once per [`RECHECK_INTERVAL`], a blocked request asks for a confirmation without losing its position. So no client stays
+//! blocked on a server that has been replaced without learning it.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use rushkv_commands::{BlockingMode, Command, Key, Keyspace, RequestBody};
+use rushkv_replication::{Arrival, Route};
+use rushkv_store::iter_written_keys;
+use rushkv_types::driver::Host;
+use rushkv_types::{Duration, Instant, PartitionId, Slot};
+
+use crate::Server;
+use crate::executor::request::{Operation, ParkedRequest, Request, RequestHeader};
+use crate::executor::waiting::{Wait, WaitingRequests};
+
+const RECHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// The memory of one key in the index, without its name: a node of a `BTreeSet`, and its share of a `BTreeMap`.
+const INDEX_ENTRY_BYTES: usize = 320;
+
+/// Identifies a blocked request. It is lower for a request that arrived earlier.
+pub(crate) type BlockingOrder = (Instant, u64);
+
+struct BlockedRequest {
+    request: ParkedRequest,
+    /// The time at which the command replies with null.
+    deadline: Instant,
+    /// The arrival whose confirmation the next recheck requires. It was requested at `request.held_since`.
+    checked_at: Arrival,
+    due_at: Instant,
+}
+
+/// The blocked requests of one slot.
+#[derive(Default)]
+struct BlockedSlot {
+    /// The requests that wait for each key, by its keyspace and its name.
+    by_key: [BTreeMap<Vec<u8>, BTreeSet<BlockingOrder>>; 2],
+    ready: BTreeSet<BlockingOrder>,
+    /// Whether a parked request has [`RequestHeader::has_precedence`].
+    has_running_request: bool,
+}
+
+impl BlockedSlot {
+    fn mark_key_ready(&mut self, key: Key<'_>) {
+        self.ready.extend(self.by_key[key.keyspace as usize].get(key.name).and_then(BTreeSet::first));
+    }
+
+    fn has_blocked_request(&self) -> bool {
+        self.by_key.iter().any(|by_name| !by_name.is_empty())
+    }
+}
+
+/// The blocked requests of a server.
+#[derive(Default)]
+pub(crate) struct BlockedRequests {
+    requests: BTreeMap<BlockingOrder, BlockedRequest>,
+    slots: BTreeMap<Slot, BlockedSlot>,
+    by_due_time: BTreeSet<(Instant, BlockingOrder)>,
+    insertion_count: u64,
+}
+
+/// Returns the time at which a command with `timeout` replies with null.
+fn compute_deadline(header: &RequestHeader, timeout: Option<Duration>) -> Instant {
+    let nanoseconds = timeout.and_then(|timeout| u64::try_from(timeout.as_nanos()).ok());
+    nanoseconds
+        .map_or(Instant::NEVER, |nanoseconds| Instant(header.received_at.0.saturating_add(nanoseconds)))
+}
+
+/// Calls `visit` with each key that `request` waits for, and returns its deadline.
+fn visit_awaited_keys(request: &ParkedRequest, mut visit: impl FnMut(Key<'_>)) -> Instant {
+    request.visit_request(|request| {
+        let condition = request.commands[0].get_blocking_condition().expect("the command has blocked");
+        condition.keys.into_iter().map(Key::from_user).for_each(&mut visit);
+        if let Some(name) = request.commands[0].build_record_name() {
+            visit(Key::from_hidden(&name));
+        }
+        compute_deadline(&request.header, condition.timeout)
+    })
+}
+
+impl Request<'_> {
+    /// Returns the memory that the request takes in the index of blocked requests, or `None` if it cannot block.
+    #[inline]
+    pub(crate) fn compute_index_bytes(&self) -> Option<usize> {
+        let (Operation::Command, [command]) = (self.header.operation, self.commands) else { return None };
+        let (keys, record_name) = (command.get_blocking_condition()?.keys, command.build_record_name());
+        Some(
+            keys.iter().copied().chain(record_name.as_deref()).map(|key| INDEX_ENTRY_BYTES + key.len()).sum(),
+        )
+    }
+}
+
+impl BlockedRequests {
+    /// Adds a request that has blocked. One that has blocked before keeps its position.
+    pub(crate) fn insert_request(&mut self, mut request: ParkedRequest) {
+        self.insertion_count += 1;
+        let order = *request.blocking_order.get_or_insert((request.header.received_at, self.insertion_count));
+        let by_key = &mut self.slots.entry(request.header.slot).or_default().by_key;
+        let deadline = visit_awaited_keys(&request, |key| {
+            by_key[key.keyspace as usize].entry(key.name.to_vec()).or_default().insert(order);
+        });
+        let (checked_at, due_at) =
+            (request.header.ready_at, deadline.min(request.held_since + RECHECK_INTERVAL));
+        self.by_due_time.insert((due_at, order));
+        self.requests.insert(order, BlockedRequest { request, deadline, checked_at, due_at });
+    }
+
+    pub(crate) fn get_request_count(&self) -> usize {
+        self.requests.len()
+    }
+
+    /// Returns whether the write of `header` must wait for a request with precedence. A long write does not, because it
+    /// may already occupy the partition.
+    #[inline]
+    pub(crate) fn has_preceding_request(&self, header: &RequestHeader) -> bool {
+        self.slots.get(&header.slot).is_some_and(|slot| slot.has_running_request)
+            && !header.has_precedence
+            && !header.has_passed_long_queue
+    }
+
+    /// Removes a request. If it is ready, its successors become ready instead.
+    fn remove_request(&mut self, order: BlockingOrder) -> ParkedRequest {
+        let BlockedRequest { request, due_at, .. } = self.requests.remove(&order).expect("it is blocked");
+        self.by_due_time.remove(&(due_at, order));
+        let slot = self.slots.get_mut(&request.header.slot).expect("a blocked request has keys");
+        let is_ready = slot.ready.remove(&order);
+        visit_awaited_keys(&request, |key| {
+            let by_name = &mut slot.by_key[key.keyspace as usize];
+            if by_name.get_mut(key.name).is_some_and(|orders| orders.remove(&order) && orders.is_empty()) {
+                by_name.remove(key.name);
+            } else if is_ready {
+                slot.mark_key_ready(key);
+            }
+        });
+        if !slot.has_blocked_request() && !slot.has_running_request {
+            self.slots.remove(&request.header.slot);
+        }
+        request
+    }
+}
+
+impl WaitingRequests {
+    /// Wakes the blocked requests of the keys that `body`, a write in `slot` that has logged `entry`, may have changed.
+    #[inline]
+    pub(crate) fn wake_blocked_requests(
+        &mut self,
+        slot: Slot,
+        body: RequestBody<'_>,
+        entry: &[u8],
+        now: Instant,
+    ) {
+        let Some(blocked_slot) = self.blocked.slots.get_mut(&slot) else { return };
+        let writes = || body.get_commands().iter().filter(|command| command.is_write());
+        // A script may change any key of its slot. The writes of the slot wait for every request that is woken in vain.
+        if writes().any(|command| command.get_script_command().is_some()) {
+            match iter_written_keys(entry) {
+                Some(keys) => keys.for_each(|key| blocked_slot.mark_key_ready(Key::from_user(key))),
+                None => blocked_slot.ready.extend(
+                    blocked_slot.by_key[Keyspace::User as usize].values().filter_map(BTreeSet::first),
+                ),
+            }
+        } else {
+            writes()
+                .flat_map(|command| command.get_keys())
+                .for_each(|key| blocked_slot.mark_key_ready(Key::from_user(key)));
+        }
+        for name in writes().filter_map(Command::build_record_name) {
+            blocked_slot.mark_key_ready(Key::from_hidden(&name));
+        }
+        if !blocked_slot.has_running_request {
+            self.start_ready_request(slot, now);
+        }
+    }
+
+    /// Gives precedence to the oldest ready request of `slot`, or else lets the writes of the slot continue.
+    fn start_ready_request(&mut self, slot: Slot, now: Instant) {
+        let blocked_slot =
+            self.blocked.slots.get_mut(&slot).expect("the slot has a blocked or running request");
+        let order = blocked_slot.ready.pop_first();
+        blocked_slot.has_running_request = order.is_some();
+        let Some(order) = order else {
+            if !blocked_slot.has_blocked_request() {
+                self.blocked.slots.remove(&slot);
+            }
+            return self.wake_queue(Wait::Precedence(slot));
+        };
+        // The request keeps its `ready_at`, which has been confirmed meanwhile, so it needs no round trip.
+        let mut request = self.blocked.remove_request(order);
+        (request.held_since, request.progressed_at, request.header.has_precedence) = (now, now, true);
+        self.runnable.push_front(request);
+    }
+
+    /// Passes the precedence of `request`, which may have left elements in its keys, to the next ready request.
+    pub(crate) fn pass_precedence(&mut self, request: &ParkedRequest, now: Instant) {
+        let slot = self.blocked.slots.get_mut(&request.header.slot).expect("the slot has a running request");
+        visit_awaited_keys(request, |key| slot.mark_key_ready(key));
+        self.start_ready_request(request.header.slot, now);
+    }
+
+    /// Parks `request` again after an attempt with precedence. It keeps that only while it waits for the partition, so
+    /// a client that does not read its replies delays no other one.
+    pub(crate) fn enqueue_with_precedence(&mut self, wait: Wait, mut request: ParkedRequest, now: Instant) {
+        let slot = request.header.slot;
+        request.header.has_precedence =
+            !matches!(wait, Wait::Keys | Wait::Confirmation(_) | Wait::Output(_) | Wait::Memory);
+        if !request.header.has_precedence && wait != Wait::Keys {
+            self.pass_precedence(&request, now);
+        }
+        self.enqueue_request(wait, request);
+        if wait == Wait::Keys {
+            self.start_ready_request(slot, now);
+        }
+    }
+
+    /// Lets a blocked request run without precedence. The time spent blocked does not count against the hold timeout.
+    fn wake_blocked_request(&mut self, order: BlockingOrder, now: Arrival) {
+        let mut request = self.blocked.remove_request(order);
+        (request.held_since, request.progressed_at, request.header.ready_at) = (now.time, now.time, now);
+        self.runnable.push_back(request);
+    }
+}
+
+impl Server {
+    #[inline]
+    pub(crate) fn get_blocking_mode(&self, header: &RequestHeader, body: RequestBody<'_>) -> BlockingMode {
+        let RequestBody::Command(command) = body else { return BlockingMode::Disabled };
+        match command.get_blocking_condition() {
+            None => BlockingMode::Disabled,
+            Some(condition) if self.now < compute_deadline(header, condition.timeout) => {
+                BlockingMode::Enabled
+            }
+            Some(_) => BlockingMode::TimedOut,
+        }
+    }
+
+    /// Wakes the blocked requests of `partition`, which has been demoted.
+    pub(crate) fn wake_blocked_partition(&mut self, partition: PartitionId) {
+        let requests = self.waiting.blocked.requests.iter();
+        let selected = requests.filter(|(_, blocked)| blocked.request.header.partition == partition);
+        for order in selected.map(|(&order, _)| order).collect::<Vec<_>>() {
+            self.waiting.wake_blocked_request(order, self.replicator.get_arrival(self.now));
+        }
+    }
+
+    /// Wakes the blocked requests whose timeout has passed or whose input has ended, and runs the due rechecks.
+    pub(crate) fn check_blocked_requests(&mut self, host: &mut dyn Host) {
+        let (now, hold_timeout) = (self.replicator.get_arrival(self.now), self.settings.hold_timeout);
+        while let Some(&(due_at, order)) = self.waiting.blocked.by_due_time.first()
+            && due_at <= now.time
+        {
+            let blocked = self.waiting.blocked.requests.get_mut(&order).expect("it is blocked");
+            let RequestHeader { origin, partition, .. } = blocked.request.header;
+            if now.time >= blocked.deadline || self.clients.has_input_ended(origin.connection) {
+                self.waiting.wake_blocked_request(order, now);
+                continue;
+            }
+            if self.replicator.get_route(partition, blocked.checked_at, false) == Route::Serve {
+                (blocked.checked_at, blocked.request.held_since) = (now, now.time);
+                // This requests the confirmation that the next recheck requires.
+                self.replicator.get_route(partition, now, false);
+            } else if now.time - blocked.request.held_since >= hold_timeout {
+                let request = self.waiting.blocked.remove_request(order);
+                self.expire_request(host, Wait::Confirmation(partition), &request);
+                continue;
+            }
+            let next_due_at = blocked
+                .deadline
+                .min(now.time + RECHECK_INTERVAL)
+                .min(blocked.request.held_since + hold_timeout);
+            blocked.due_at = next_due_at;
+            self.waiting.blocked.by_due_time.pop_first();
+            self.waiting.blocked.by_due_time.insert((next_due_at, order));
+        }
+    }
+}

@@ -1,0 +1,313 @@
+//! Replies that wait for a log entry to commit, and their fate when the partition loses its primary.
+//!
+//! A retryable error promises that the write never applies. After a demotion, a reply is therefore kept
+//! as an *orphan* until the local replica knows whether its entry committed or was replaced. If it never
+//! learns that, the client gets `UNCERTAIN`, which stock clients do not retry.
+//!
+//! A library repeats a redirected request behind the rest of its pipeline. So a request that logged nothing shares the
+//! outcome of the next logged write of its connection.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use rushkv_metrics::history::DelayCause;
+use rushkv_replication::WriteOutcome;
+use rushkv_types::driver::Host;
+use rushkv_types::{Duration, EntryId, Instant, PartitionId, Slot, Version};
+
+use crate::admin::slow_log::RequestSummary;
+use crate::executor::request::{Operation, Origin, Request, RequestHeader};
+use crate::frontend::reply_queue::ReplyBytes;
+use crate::{HashMap, Server, create_hash_map};
+
+/// A partition whose oldest reply has waited this long for its commit is stalled.
+const COMMIT_STALL_TIMEOUT: Duration = Duration::from_millis(100);
+
+/// What a reply waits for.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Dependency {
+    /// The request's own log entry.
+    OwnEntry(EntryId),
+    /// The entry of another request. This request logged nothing.
+    OtherEntry(Version),
+}
+
+impl Dependency {
+    fn get_version(self) -> Version {
+        match self {
+            Self::OwnEntry(entry) => entry.version,
+            Self::OtherEntry(version) => version,
+        }
+    }
+}
+
+struct UncommittedReply {
+    dependency: Dependency,
+    /// The entry of the next write of the same RESP connection in this partition. [`link_next_writes`] sets it.
+    next_write: Option<EntryId>,
+    origin: Origin,
+    slot: Slot,
+    /// Whether the client can repeat the request without applying it twice.
+    is_exactly_once: bool,
+    /// Whether the request itself changes nothing, so that its entry only deletes expired keys.
+    is_read: bool,
+    /// Whether the reply counts toward [`crate::frontend::connection::Connection::stalled_reply_bytes`].
+    is_stalled: bool,
+    /// The version that a native reply carries.
+    reported_version: Version,
+    executed_at: Instant,
+    summary: RequestSummary,
+    bytes: ReplyBytes,
+}
+
+impl UncommittedReply {
+    fn get_memory_bytes(&self) -> usize {
+        size_of::<Self>() + if self.bytes.spilled() { self.bytes.len() } else { 0 }
+    }
+
+    /// Returns the entry whose outcome this reply shares after a demotion.
+    fn get_deciding_entry(&self) -> Option<EntryId> {
+        match self.dependency {
+            Dependency::OwnEntry(entry) => Some(entry),
+            // That entry follows the dependency in this log, so it commits only with it.
+            Dependency::OtherEntry(_) => self.next_write,
+        }
+    }
+}
+
+/// Sets [`UncommittedReply::next_write`] for all replies in `queue`.
+fn link_next_writes(queue: &mut VecDeque<UncommittedReply>) {
+    let mut next_writes = BTreeMap::new();
+    for reply in queue.iter_mut().rev().filter(|reply| reply.origin.is_ordered()) {
+        reply.next_write = next_writes.get(&reply.origin.connection).copied();
+        if let (Dependency::OwnEntry(entry), false) = (reply.dependency, reply.is_read) {
+            next_writes.insert(reply.origin.connection, entry);
+        }
+    }
+}
+
+/// All replies that wait for a commit.
+pub(crate) struct UncommittedReplies {
+    /// The replies of each promoted partition, in version order.
+    queues: HashMap<PartitionId, VecDeque<UncommittedReply>>,
+    /// The replies that were uncommitted at a demotion, in the order of their deciding entries.
+    orphans: BTreeMap<PartitionId, VecDeque<UncommittedReply>>,
+    reply_count: usize,
+}
+
+impl UncommittedReplies {
+    pub(crate) fn new(seed: u64) -> Self {
+        Self { queues: create_hash_map(seed), orphans: BTreeMap::new(), reply_count: 0 }
+    }
+
+    pub(crate) fn get_reply_count(&self) -> usize {
+        self.reply_count
+    }
+}
+
+impl Server {
+    /// Keeps `reply` until `dependency` commits.
+    #[inline]
+    pub(crate) fn await_commit(
+        &mut self,
+        request @ Request { header, .. }: &Request<'_>,
+        dependency: Dependency,
+        reported_version: Version,
+        reply: &[u8],
+    ) {
+        let reply = UncommittedReply {
+            dependency,
+            next_write: None,
+            origin: self.defer_reply(header.origin).begin_delay(DelayCause::Commit, self.now),
+            slot: header.slot,
+            is_exactly_once: header.envelope.is_some(),
+            is_read: header.envelope.is_none() && header.operation != Operation::Clear && !request.is_write(),
+            is_stalled: false,
+            reported_version,
+            executed_at: self.now,
+            summary: self.summarize_request(request),
+            bytes: ReplyBytes::from_slice(reply),
+        };
+        if let Some(connection) = self.clients.modify_connection(reply.origin.connection) {
+            connection.uncommitted_reply_bytes += reply.get_memory_bytes();
+            if matches!(dependency, Dependency::OwnEntry(_)) {
+                connection.pipelines.record_logged_write(
+                    reply.origin.pipeline_role,
+                    header.partition,
+                    self.now,
+                );
+            }
+        }
+        self.waiting.add_uncommitted_reply(reply.origin, header.partition);
+        self.uncommitted.reply_count += 1;
+        let queue = self.uncommitted.queues.entry(header.partition).or_default();
+        match dependency {
+            Dependency::OwnEntry(_) => queue.push_back(reply),
+            Dependency::OtherEntry(version) => {
+                queue.insert(queue.partition_point(|other| other.dependency.get_version() <= version), reply);
+            }
+        }
+    }
+
+    /// Sends the replies that wait for versions up to `version`.
+    pub(crate) fn release_committed_replies(
+        &mut self,
+        host: &mut dyn Host,
+        partition: PartitionId,
+        version: Version,
+    ) {
+        while let Some(queue) = self.uncommitted.queues.get_mut(&partition)
+            && let Some(reply) = queue.pop_front_if(|reply| reply.dependency.get_version() <= version)
+        {
+            if matches!(reply.dependency, Dependency::OwnEntry(_)) {
+                self.monitor.commit_latency.record_duration(self.now - reply.executed_at);
+            }
+            self.finish_reply(host, partition, &reply, WriteOutcome::Committed);
+        }
+    }
+
+    /// Handles the uncommitted replies of a partition that was just demoted.
+    pub(crate) fn orphan_uncommitted_replies(&mut self, host: &mut dyn Host, partition: PartitionId) {
+        let mut queue = self.uncommitted.queues.remove(&partition).unwrap_or_default();
+        link_next_writes(&mut queue);
+        queue.make_contiguous().sort_by_key(|reply| reply.get_deciding_entry().map(|entry| entry.version));
+        for reply in queue {
+            match self.get_reply_outcome(partition, &reply) {
+                // The new primary answers a retry from its exactly-once record sooner than this replica
+                // could learn the outcome.
+                WriteOutcome::Pending | WriteOutcome::Unknown if reply.is_exactly_once => {
+                    host.count_event("server_exactly_once_write_rerouted");
+                    self.send_routes(reply.origin.connection, [partition]);
+                    self.finish_reply(host, partition, &reply, WriteOutcome::Unknown);
+                }
+                WriteOutcome::Pending => {
+                    self.uncommitted.orphans.entry(partition).or_default().push_back(reply)
+                }
+                outcome => self.finish_reply(host, partition, &reply, outcome),
+            }
+        }
+    }
+
+    /// Answers the orphans whose outcome has become known.
+    pub(crate) fn resolve_orphaned_replies(&mut self, host: &mut dyn Host) {
+        if self.uncommitted.orphans.is_empty() {
+            return;
+        }
+        for (partition, mut queue) in std::mem::take(&mut self.uncommitted.orphans) {
+            while let Some(reply) = queue.pop_front() {
+                let outcome = self.get_reply_outcome(partition, &reply);
+                host.count_event(match outcome {
+                    WriteOutcome::Pending => {
+                        queue.push_front(reply);
+                        self.uncommitted.orphans.insert(partition, queue);
+                        break;
+                    }
+                    WriteOutcome::Committed => "server_orphan_committed",
+                    WriteOutcome::Discarded => "server_orphan_discarded",
+                    WriteOutcome::Unknown => "server_orphan_unknown",
+                });
+                self.finish_reply(host, partition, &reply, outcome);
+            }
+        }
+    }
+
+    /// Stops counting the replies of stalled partitions toward the output limit of native connections, which many
+    /// partitions share.
+    pub(crate) fn mark_stalled_replies(&mut self) {
+        if !self.clients.has_spare_memory() {
+            return;
+        }
+        let UncommittedReplies { queues, orphans, .. } = &mut self.uncommitted;
+        for queue in queues.values_mut().chain(orphans.values_mut()) {
+            let replies =
+                queue.iter_mut().take_while(|reply| self.now - reply.executed_at >= COMMIT_STALL_TIMEOUT);
+            for reply in replies.filter(|reply| !reply.is_stalled && !reply.origin.is_ordered()) {
+                reply.is_stalled = true;
+                if let Some(connection) = self.clients.modify_connection(reply.origin.connection) {
+                    connection.stalled_reply_bytes += reply.get_memory_bytes();
+                    if std::mem::take(&mut connection.has_output_waiters) {
+                        self.waiting.wake_output_waiters(reply.origin.connection, self.now);
+                    }
+                }
+            }
+        }
+    }
+
+    /// Returns whether the write of `header` must wait, because its partition is stalled and its connection has many
+    /// stalled replies.
+    #[inline]
+    pub(crate) fn must_hold_write(&self, header: &RequestHeader) -> bool {
+        let oldest = self.uncommitted.queues.get(&header.partition).and_then(VecDeque::front);
+        oldest.is_some_and(|reply| self.now - reply.executed_at >= COMMIT_STALL_TIMEOUT)
+            && !header.has_long_work()
+            && (self.clients.get_connection(header.origin.connection))
+                .is_some_and(|connection| connection.stalled_reply_bytes >= self.clients.limits.output_bytes)
+    }
+
+    /// Gives up on the replies that have waited for `write_timeout` at the time `now`.
+    pub(crate) fn expire_uncommitted_replies(&mut self, host: &mut dyn Host, now: Instant) {
+        let mut expired_replies = Vec::new();
+        let UncommittedReplies { queues, orphans, .. } = &mut self.uncommitted;
+        for (&partition, queue) in queues.iter_mut().chain(orphans.iter_mut()) {
+            let is_expired =
+                |reply: &UncommittedReply| now - reply.executed_at >= self.settings.write_timeout;
+            if queue.front().is_some_and(is_expired) {
+                link_next_writes(queue);
+            }
+            while let Some(reply) = queue.pop_front_if(|reply| is_expired(reply)) {
+                expired_replies.push((partition, reply));
+            }
+            // A queue that grew during a stall returns its memory.
+            if queue.is_empty() {
+                queue.shrink_to(16);
+            }
+        }
+        for (partition, reply) in expired_replies {
+            host.count_event("server_write_timeout");
+            self.finish_reply(host, partition, &reply, WriteOutcome::Unknown);
+        }
+    }
+
+    /// Returns the outcome of a reply whose partition has been demoted.
+    fn get_reply_outcome(&self, partition: PartitionId, reply: &UncommittedReply) -> WriteOutcome {
+        reply
+            .get_deciding_entry()
+            .map_or(WriteOutcome::Discarded, |entry| self.replicator.get_write_outcome(partition, entry))
+    }
+
+    #[inline]
+    fn finish_reply(
+        &mut self,
+        host: &mut dyn Host,
+        partition: PartitionId,
+        reply: &UncommittedReply,
+        outcome: WriteOutcome,
+    ) {
+        self.uncommitted.reply_count -= 1;
+        self.waiting.remove_uncommitted_reply(reply.origin, partition);
+        self.log_committed_request(reply.origin.connection, &reply.summary);
+        let Some(connection) = self.clients.modify_connection(reply.origin.connection) else { return };
+        connection.uncommitted_reply_bytes -= reply.get_memory_bytes();
+        connection.stalled_reply_bytes -= if reply.is_stalled { reply.get_memory_bytes() } else { 0 };
+        let may_be_applied = matches!(reply.dependency, Dependency::OwnEntry(_)) && !reply.is_read;
+        match outcome {
+            WriteOutcome::Committed => {
+                self.send_reply(host, reply.origin, reply.reported_version, &reply.bytes)
+            }
+            WriteOutcome::Discarded => self.redirect_request(host, reply.origin, partition, reply.slot),
+            _ if !may_be_applied && reply.next_write.is_some() => {
+                self.counters.refusals += 1;
+                let message =
+                    format!("TIMEDOUT partition {partition} is not committing; the request was not applied");
+                self.send_error(host, reply.origin, message);
+            }
+            _ if !may_be_applied => self.refuse_request(host, reply.origin, partition, "is not committing"),
+            _ => {
+                self.counters.uncertain_writes += u64::from(!reply.is_exactly_once);
+                let message = format!(
+                    "UNCERTAIN partition {partition} did not confirm the write; it may or may not be applied"
+                );
+                self.send_error(host, reply.origin, message);
+            }
+        }
+    }
+}

@@ -1,0 +1,609 @@
+//! The execution of a request in its partition: the route, the store, the lease and the log.
+
+use std::ops::ControlFlow::{self, Break};
+
+use rushkv_commands::{
+    BlockingMode, Command, MAX_REPLY_BYTES, RequestBody, RequestOptions, Watch, execute_keyless_command,
+    is_transaction_delimiter,
+};
+use rushkv_replication::{Route, SizeClass};
+use rushkv_resp::limits::{MAX_KEY_BYTES, check_limit};
+use rushkv_resp::native::{Envelope, Watches};
+use rushkv_resp::{Protocol, ReplyWriter};
+use rushkv_store::{Call, KeyScan, Outcome};
+use rushkv_types::driver::Host;
+use rushkv_types::{PartitionId, Slot, Version, compute_slot, get_partition, get_slot_range};
+
+use crate::Server;
+use crate::compat::late_writes::LateTimes;
+use crate::executor::commits::Dependency;
+use crate::executor::request::{Operation, Origin, Request, RequestHeader, merge_slots};
+use crate::executor::waiting::Wait;
+use crate::frontend::clients::LARGE_TRANSFER_BYTES;
+use crate::frontend::connection::Identity;
+use crate::frontend::local::CommandResult;
+use crate::frontend::scripts::get_script_access;
+use crate::server::{NO_MAP_REASON, create_payload_source};
+
+/// The capacity above which the shared reply buffer is freed after use.
+const MAX_RETAINED_REPLY_BYTES: usize = 1 << 20;
+/// The size of the fragments of large writes after which a turn logs no further one.
+const FRAGMENT_BYTES_PER_TURN: usize = 128 << 10;
+/// The usual size of the deletions of one step of the expiry sweep.
+const SWEEP_WRITE_BYTES: usize = 4 << 10;
+
+/// A request whose partition has not been determined. The fields are those of [`Request`].
+pub(crate) struct Submission<'a> {
+    pub origin: Origin,
+    pub operation: Operation,
+    pub protocol: Protocol,
+    pub envelope: Option<Envelope>,
+    pub watches: &'a [u8],
+    pub frames: &'a [u8],
+    pub commands: &'a [Command<'a>],
+}
+
+impl<'a> Submission<'a> {
+    /// Returns a RESP2 submission without watches and without an envelope.
+    pub(crate) fn new(
+        origin: Origin,
+        operation: Operation,
+        frames: &'a [u8],
+        commands: &'a [Command<'a>],
+    ) -> Self {
+        Self { origin, operation, protocol: Protocol::Resp2, envelope: None, watches: &[], frames, commands }
+    }
+}
+
+impl Server {
+    /// Checks that `identity` may run `commands` with `watches` as one request, and returns their slot.
+    #[inline]
+    pub(crate) fn validate_commands(
+        &self,
+        identity: Identity,
+        watches: Watches<'_>,
+        commands: &[Command<'_>],
+    ) -> CommandResult<Option<Slot>> {
+        let mut slot = None;
+        for (key, _) in watches {
+            check_limit("key", key.len(), MAX_KEY_BYTES)?;
+            self.check_key(identity, key)?;
+            slot = merge_slots(slot, Some(compute_slot(key)))?;
+        }
+        for &command in commands {
+            if !command.spec.is_executable() {
+                return Err(format!("ERR '{}' is not allowed in a native call", command.spec.name).into());
+            }
+            self.check_command(identity, command)?;
+            slot = merge_slots(slot, command.compute_slot()?)?;
+        }
+        Ok(slot)
+    }
+
+    /// Checks that `identity` may run the `commands` of a batch, and returns their slot.
+    #[inline]
+    pub(crate) fn validate_batch(&self, identity: Identity, commands: &[Command<'_>]) -> CommandResult<Slot> {
+        let mut slot = None;
+        for commands in commands.split(is_transaction_delimiter) {
+            slot = merge_slots(slot, self.validate_commands(identity, Watches::default(), commands)?)?;
+        }
+        Ok(slot.ok_or("ERR a batch names no key")?)
+    }
+
+    /// Executes or parks validated commands whose keys are in `slot`.
+    #[inline]
+    pub(crate) fn submit_commands(
+        &mut self,
+        host: &mut dyn Host,
+        slot: Option<Slot>,
+        mut submission: Submission<'_>,
+    ) -> CommandResult {
+        let slot = slot.or_else(|| self.choose_script_slot(submission.commands));
+        let Some(slot) = slot else { return self.execute_keyless_commands(host, &submission) };
+        let Ok(partition_count) = self.get_partition_count() else {
+            let origin =
+                Origin { late_at: self.compute_late_times(&submission).late_at, ..submission.origin };
+            return Err(
+                format!("{} {NO_MAP_REASON}", self.choose_error_code(host, origin, "CLUSTERDOWN")).into()
+            );
+        };
+        let partition = get_partition(slot, partition_count);
+        if self.hot_keys.should_sample()
+            && let Some(key) = submission.commands.iter().flat_map(Command::get_keys).next()
+        {
+            self.hot_keys.record_sample(self.now, partition, key);
+        }
+        submission.origin.timing = self.monitor.begin_request(&submission, partition);
+        self.submit_request(host, partition, slot, submission);
+        Ok(())
+    }
+
+    /// Executes or parks an operation on all of `partition`, which must be in the map.
+    pub(crate) fn submit_operation(
+        &mut self,
+        host: &mut dyn Host,
+        partition: PartitionId,
+        submission: Submission<'_>,
+    ) {
+        let slots = get_slot_range(partition, self.replicator.get_map().get_partition_count());
+        self.submit_request(host, partition, slots.start, submission);
+    }
+
+    #[inline]
+    fn submit_request(
+        &mut self,
+        host: &mut dyn Host,
+        partition: PartitionId,
+        slot: Slot,
+        submission: Submission<'_>,
+    ) {
+        let (LateTimes { start_deadline, reset_deadline, late_at }, read_mode) =
+            (self.compute_late_times(&submission), self.choose_read_mode(&submission, partition));
+        let watch_role = self.choose_watch_role(&submission, partition);
+        let pipeline_role = self.assign_pipeline_role(&submission, slot);
+        let origin = Origin { late_at, read_mode, watch_role, pipeline_role, ..submission.origin };
+        let Submission { operation, protocol, envelope, watches, frames, commands, .. } = submission;
+        let header = RequestHeader {
+            origin,
+            operation,
+            partition,
+            slot,
+            protocol,
+            envelope,
+            received_at: self.now,
+            start_deadline,
+            reset_deadline,
+            ready_at: self.find_scan_arrival(origin).unwrap_or_else(|| self.replicator.get_arrival(self.now)),
+            ticket: None,
+            has_passed_long_queue: false,
+            has_precedence: false,
+        };
+        // A request that fills most of a large input buffer takes it over.
+        let buffer = (self.shared_input.as_ref())
+            .filter(|buffer| frames.len() * 2 >= buffer.0.len() && buffer.find_range(frames).is_some())
+            .cloned();
+        let request = Request { header, watches, frames, commands, buffer: buffer.as_ref() };
+        if self.detect_redirected_predecessor(&request) {
+            return self.refuse_request(host, origin, partition, "changed its primary during the pipeline");
+        }
+        let predecessors = self.waiting.get_predecessors(origin, partition);
+        let wait = match predecessors.is_any_parked {
+            true => Some(Wait::Predecessor),
+            // Otherwise new writes would take the capacity for which others have waited.
+            false
+                if self.waiting.has_earlier_write(partition)
+                    && frames.len() < LARGE_TRANSFER_BYTES
+                    && request.is_write() =>
+            {
+                Some(Wait::WriteCapacity(partition))
+            }
+            false
+                if let wait = Wait::LearnerPacing(partition, request.get_size_class())
+                    && self.waiting.has_queue(wait)
+                    && frames.len() < LARGE_TRANSFER_BYTES
+                    && request.is_write() =>
+            {
+                Some(wait)
+            }
+            false => self.attempt_request(host, &request, predecessors.is_any_uncommitted),
+        };
+        if matches!(wait, Some(Wait::Route(_) | Wait::Confirmation(_)))
+            && !predecessors.is_any_uncommitted
+            && self.redirect_if_isolated(host, &request.header)
+        {
+            return;
+        }
+        if let Some(wait) = wait {
+            self.park_request(host, wait, &request);
+        }
+    }
+
+    fn execute_keyless_commands(
+        &mut self,
+        host: &mut dyn Host,
+        submission: &Submission<'_>,
+    ) -> CommandResult {
+        let mut reply = Vec::new();
+        let mut writer = ReplyWriter::new(&mut reply, submission.protocol);
+        if submission.operation != Operation::Command {
+            writer.write_array_header(submission.commands.len());
+        }
+        for &command in submission.commands {
+            execute_keyless_command(command, self.replicator.get_wall_time(self.now), &mut writer);
+            check_limit("reply", writer.buffer.len(), MAX_REPLY_BYTES)?;
+        }
+        self.send_reply(host, submission.origin, Version::NONE, &reply);
+        Ok(())
+    }
+
+    /// Makes one attempt, and returns the reason to wait if the request had no effect and got no reply.
+    /// `sees_pending` makes a read observe uncommitted writes, and delays its reply until they commit.
+    #[inline]
+    pub(crate) fn attempt_request(
+        &mut self,
+        host: &mut dyn Host,
+        request: &Request<'_>,
+        sees_pending: bool,
+    ) -> Option<Wait> {
+        let header @ RequestHeader { partition, .. } = &request.header;
+        if self.arrival_clock.adjust_time(self.now) >= header.reset_deadline
+            && let Break(wait) = self.check_late_write(host, header)
+        {
+            return wait;
+        }
+        let is_write = request.is_write() || header.operation == Operation::Clear;
+        let route = self.replicator.get_route(*partition, header.ready_at, is_write);
+        if matches!(route, Route::Hold | Route::Redirect(_))
+            && let Break(wait) = self.attempt_backup_read(host, request, sees_pending)
+        {
+            return wait;
+        }
+        match route {
+            Route::Serve if self.refuse_repeated_pipeline(host, header) => return None,
+            Route::Serve if self.refuse_new_data(host, request) => return None,
+            Route::Serve if !self.confirm_ttl_origin(request) => return Some(Wait::Route(*partition)),
+            Route::Serve if let wait @ Some(_) = self.confirm_write_age(host, header) => return wait,
+            Route::Serve if let Break(wait) = self.admit_transaction(host, request) => return wait,
+            Route::Serve => {}
+            Route::Hold => return Some(Wait::Route(*partition)),
+            Route::AwaitConfirmation => return Some(Wait::Confirmation(*partition)),
+            Route::Redirect(_) => {
+                self.redirect_request(host, header.origin, *partition, header.slot);
+                return None;
+            }
+        }
+        if is_write && self.waiting.blocked.has_preceding_request(header) {
+            return Some(Wait::Precedence(header.slot));
+        }
+        // Under backpressure, a write with many bytes uses the write capacity for which others wait.
+        let is_large = request.frames.len() >= LARGE_TRANSFER_BYTES
+            && !header.has_passed_long_queue
+            && request.is_write();
+        if is_large && self.must_queue_large_write(*partition) {
+            return Some(Wait::LongQueue(*partition));
+        }
+        let mut reply = std::mem::take(&mut self.reply_buffer);
+        let uncommitted_count = self.uncommitted.get_reply_count();
+        let wait = match header.operation {
+            Operation::Command | Operation::Batch(_) => {
+                self.execute_body(host, request, request.get_body(&[]), sees_pending, &mut reply)
+            }
+            Operation::Transaction(partition_version) => {
+                let watches =
+                    Watches::parse_watches(request.watches).expect("the watches have been validated");
+                let watches: Vec<_> =
+                    watches.map(|(key, key_version)| Watch { key, key_version, partition_version }).collect();
+                self.execute_body(host, request, request.get_body(&watches), sees_pending, &mut reply)
+            }
+            Operation::CountKeys => self.count_keys(host, header, &mut reply),
+            Operation::Clear => self.clear_partition(host, request, &mut reply),
+            Operation::ScanKeys(cursor) => Some(self.start_key_scan(host, request, cursor)),
+            Operation::GetCommitVersion => self.send_commit_version(host, header),
+            Operation::OpenExport(min_version) => {
+                self.open_export(host, header, min_version);
+                None
+            }
+            Operation::Verify => {
+                let origin = self.defer_reply(header.origin);
+                self.verifications.entry(*partition).or_default().push(origin);
+                self.replicator.start_verification(*partition);
+                None
+            }
+        };
+        self.recycle_reply_buffer(reply);
+        // A request that waits for a commit enters the slow log with its reply.
+        if wait.is_none() && self.uncommitted.get_reply_count() == uncommitted_count {
+            self.log_answered_request(request);
+        }
+        let is_held = matches!(wait, Some(Wait::WriteCapacity(_) | Wait::LearnerPacing(..)));
+        if is_held && is_large { Some(Wait::LongQueue(*partition)) } else { wait }
+    }
+
+    /// Applies the rules for watches. Returns the reason to wait, or `None` after a refusal.
+    #[inline]
+    fn admit_transaction(&mut self, host: &mut dyn Host, request: &Request<'_>) -> ControlFlow<Option<Wait>> {
+        match request.is_write() {
+            true => self.check_lost_watch(host, request),
+            false => self.admit_watch(host, &request.header),
+        }
+    }
+
+    /// Returns whether `request` neither starts a TTL nor reports one while clocks disagree, or else whether the backups
+    /// have confirmed the time since its arrival.
+    #[inline]
+    fn confirm_ttl_origin(&mut self, Request { header, commands, .. }: &Request<'_>) -> bool {
+        let is_time_uncertain = self.replicator.is_wall_time_uncertain();
+        !commands.iter().any(|command| {
+            (command.is_write() && command.may_start_ttl()) || (is_time_uncertain && command.may_report_ttl())
+        }) || self.replicator.confirm_ttl_origin(header.partition, header.ready_at)
+    }
+
+    #[inline]
+    pub(crate) fn recycle_reply_buffer(&mut self, mut reply: Vec<u8>) {
+        if reply.capacity() <= MAX_RETAINED_REPLY_BYTES {
+            reply.clear();
+            self.reply_buffer = reply;
+        }
+    }
+
+    #[inline]
+    fn execute_body(
+        &mut self,
+        host: &mut dyn Host,
+        original @ Request { header, .. }: &Request<'_>,
+        body: RequestBody<'_>,
+        sees_pending: bool,
+        reply: &mut Vec<u8>,
+    ) -> Option<Wait> {
+        let partition = header.partition;
+        let blocking_mode = self.get_blocking_mode(header, body);
+        let request = rushkv_commands::Request::new(body, header.envelope, header.protocol);
+        let mut call = Call {
+            ticket: header.ticket,
+            // The write that wakes a blocked request is still pending.
+            sees_pending: sees_pending || blocking_mode != BlockingMode::Disabled,
+            allows_long_request: header.has_passed_long_queue,
+            ..self.create_call(partition)
+        };
+        let mut needs_version = request.is_write();
+        let full_disk_error = self.describe_full_disk(original);
+        let commit_dependency = loop {
+            if needs_version {
+                // The last fragment ignores a full cache, like those of `append_fragments`.
+                let next_version = match header.ticket {
+                    Some(ticket) if self.store.has_fragmented_write(partition, ticket) => {
+                        self.replicator.get_next_version(partition)
+                    }
+                    _ if !self.replicator.admit_paced_write(partition, original.get_size_class()) => {
+                        return Some(Wait::LearnerPacing(partition, original.get_size_class()));
+                    }
+                    _ => self.get_next_version(partition),
+                };
+                call.next_version = next_version.filter(|_| !self.must_hold_write(header));
+                if call.next_version.is_none() {
+                    return Some(Wait::WriteCapacity(partition));
+                }
+            }
+            let scripts = get_script_access(
+                &self.scripts,
+                (&self.settings.users, &self.clients),
+                header.origin.connection,
+                body,
+            );
+            let request = rushkv_commands::Request {
+                options: RequestOptions {
+                    blocking_mode,
+                    scripts,
+                    buffer: original.buffer,
+                    full_disk_error: full_disk_error.as_deref(),
+                },
+                ..request
+            };
+            match self.store.execute_request(call, &request, reply) {
+                Outcome::Read => break None,
+                Outcome::WaitForCommit(version) => break Some(version),
+                Outcome::Waiting(ticket) => return Some(Wait::Load(ticket)),
+                Outcome::LongRequestRefused => return Some(Wait::LongQueue(partition)),
+                Outcome::Write(payload) => {
+                    let entry = self.replicator.append_entry(partition, payload);
+                    self.now = host.read_clock();
+                    self.counters.writes += 1;
+                    self.waiting.wake_blocked_requests(header.slot, body, payload, self.now);
+                    self.await_commit(original, Dependency::OwnEntry(entry), entry.version, reply);
+                    return None;
+                }
+                // The read met a key that has expired, and must log its deletion.
+                Outcome::WriteRefused => {
+                    assert!(!needs_version, "the store refused a write that has a version");
+                    needs_version = true;
+                }
+            }
+        };
+        let is_confirmed = self.confirm_read(host, header);
+        if reply.is_empty() {
+            return self.hold_unanswered_request(host, header, blocking_mode);
+        }
+        if !is_confirmed {
+            return Some(Wait::Confirmation(partition));
+        }
+        self.deliver_read(host, original, commit_dependency, reply)
+    }
+
+    /// Returns the reason to wait for a request whose execution gave no reply. Unless it may block, its result depends on
+    /// which clock is correct, and it is refused if the disagreement is persistent.
+    fn hold_unanswered_request(
+        &mut self,
+        host: &mut dyn Host,
+        header: &RequestHeader,
+        blocking_mode: BlockingMode,
+    ) -> Option<Wait> {
+        if blocking_mode != BlockingMode::Disabled {
+            return Some(Wait::Keys);
+        }
+        if !self.replicator.is_clock_disagreement_persistent() {
+            return Some(Wait::Clocks);
+        }
+        self.refuse_request(host, header.origin, header.partition, Wait::Clocks.describe_reason());
+        None
+    }
+
+    /// Sends the `reply` of a confirmed read, once `commit_dependency` has committed, unless it must wait for memory.
+    #[inline]
+    pub(crate) fn deliver_read(
+        &mut self,
+        host: &mut dyn Host,
+        original @ Request { header, .. }: &Request<'_>,
+        commit_dependency: Option<Version>,
+        reply: &mut Vec<u8>,
+    ) -> Option<Wait> {
+        let uncharged_bytes = self.turn.reply_bytes;
+        self.turn.reply_bytes += reply.len();
+        if reply.len() >= LARGE_TRANSFER_BYTES && !self.clients.has_spare_memory_after(uncharged_bytes) {
+            host.count_event("server_large_reply_deferred");
+            return Some(Wait::Memory);
+        }
+        let reported_version = self.store.get_reply_version();
+        match commit_dependency {
+            None if reply.len() > MAX_RETAINED_REPLY_BYTES => {
+                self.send_large_reply(host, header.origin, reported_version, std::mem::take(reply))
+            }
+            None => self.send_reply(host, header.origin, reported_version, reply),
+            // The lease just confirmed shows that no other primary had written when the request arrived, so the reply is correct as
+            // soon as the entries that it depends on commit.
+            Some(version) => {
+                self.await_commit(original, Dependency::OtherEntry(version), reported_version, reply)
+            }
+        }
+        None
+    }
+
+    /// Returns whether a value that has just been obtained for the request of `header` may be sent to its client.
+    #[inline]
+    pub(crate) fn confirm_read(&mut self, host: &mut dyn Host, header: &RequestHeader) -> bool {
+        self.now = host.read_clock();
+        if !self.replicator.confirm_read(header.partition, header.ready_at) {
+            host.count_event("server_read_outlived_lease");
+            return false;
+        }
+        self.counters.reads += 1;
+        true
+    }
+
+    #[inline]
+    pub(crate) fn create_call(&self, partition: PartitionId) -> Call {
+        let wall_time = self.replicator.get_wall_time(self.now);
+        let latest_wall_time = self.replicator.get_latest_wall_time(self.now);
+        Call {
+            partition,
+            next_version: None,
+            wall_time,
+            latest_wall_time,
+            has_clock_disagreement: self.replicator.has_clock_disagreement(),
+            is_time_unverified: self.replicator.is_wall_time_unverified(),
+            ticket: None,
+            sees_pending: false,
+            allows_long_request: false,
+        }
+    }
+
+    /// Returns the version of the next write to a served partition, or `None` under backpressure.
+    #[inline]
+    fn get_next_version(&mut self, partition: PartitionId) -> Option<Version> {
+        if self.store.is_write_throttled() {
+            self.replicator.request_checkpoint();
+            return None;
+        }
+        self.replicator.get_next_version(partition)
+    }
+
+    fn count_keys(
+        &mut self,
+        host: &mut dyn Host,
+        header: &RequestHeader,
+        reply: &mut Vec<u8>,
+    ) -> Option<Wait> {
+        let key_count =
+            self.store.get_key_count(header.partition).filter(|_| self.confirm_read(host, header));
+        let Some(key_count) = key_count else { return Some(Wait::Route(header.partition)) };
+        ReplyWriter::new(reply, header.protocol).write_unsigned(key_count);
+        self.send_reply(host, header.origin, Version::NONE, reply);
+        None
+    }
+
+    fn clear_partition(
+        &mut self,
+        host: &mut dyn Host,
+        request @ Request { header, .. }: &Request<'_>,
+        reply: &mut Vec<u8>,
+    ) -> Option<Wait> {
+        let partition = header.partition;
+        let call = Call {
+            next_version: self.get_next_version(partition),
+            ticket: header.ticket,
+            ..self.create_call(partition)
+        };
+        let commit_dependency = match self.store.clear_partition(call, header.envelope, reply) {
+            Outcome::Write(payload) => {
+                let entry = self.replicator.append_entry(partition, payload);
+                self.await_commit(request, Dependency::OwnEntry(entry), entry.version, reply);
+                return None;
+            }
+            Outcome::Read => None,
+            Outcome::WaitForCommit(version) => Some(version),
+            Outcome::Waiting(ticket) => return Some(Wait::Load(ticket)),
+            Outcome::WriteRefused => return Some(Wait::WriteCapacity(partition)),
+            Outcome::LongRequestRefused => unreachable!("clearing a partition is no long request"),
+        };
+        if !self.confirm_read(host, header) {
+            return Some(Wait::Confirmation(partition));
+        }
+        self.deliver_read(host, request, commit_dependency, reply)
+    }
+
+    fn start_key_scan(&mut self, host: &mut dyn Host, request: &Request<'_>, cursor: u64) -> Wait {
+        let partition = request.header.partition;
+        let options = crate::executor::tasks::get_scan_options(request);
+        let (key_count, pattern) = (options.count, options.pattern.map(<[u8]>::to_vec));
+        let scan = KeyScan {
+            partition,
+            cursor,
+            key_count,
+            pattern,
+            // With the current time, each repetition of the step could find further keys expired.
+            wall_time: self.replicator.get_wall_time(request.header.received_at),
+        };
+        let status = self.replicator.inspect_replica(partition).expect("a served partition has a replica");
+        let payloads =
+            create_payload_source(self.replicator.inspect_entries(partition, status.applied_version));
+        Wait::Load(self.store.start_key_scan(host, scan, payloads))
+    }
+
+    /// Logs the time of a served partition if that is possible now, and returns what a key scan must then wait for.
+    pub(crate) fn commit_time(&mut self, partition: PartitionId) -> Wait {
+        let Some(version) = self.get_next_version(partition) else { return Wait::WriteCapacity(partition) };
+        let (ticket, payload) = self.store.commit_time(self.create_call(partition), version);
+        if let Some(payload) = payload {
+            self.replicator.append_entry(partition, payload);
+        }
+        Wait::Load(ticket)
+    }
+
+    /// Logs the next fragments of large writes. Returns whether more are due at once.
+    ///
+    /// They ignore a full cache, because the objects that their request has pinned can be evicted only after its end.
+    #[inline]
+    pub(crate) fn append_fragments(&mut self) -> bool {
+        let mut byte_count = 0;
+        for (partition, ticket) in self.store.list_fragmented_writes() {
+            let age = self.waiting.get_request_age(ticket, self.now);
+            if age.is_none() {
+                self.store.cancel_fragmented_write(partition, ticket);
+            }
+            while byte_count < FRAGMENT_BYTES_PER_TURN
+                && self.replicator.is_serving(partition)
+                && let Some(version) = self.replicator.get_next_version(partition)
+                && let Some(fragment) = self.store.take_fragment(partition, version, age.unwrap_or_default())
+            {
+                self.replicator.append_entry(partition, &fragment);
+                self.waiting.record_progress(ticket, self.now);
+                byte_count += fragment.len();
+            }
+        }
+        byte_count >= FRAGMENT_BYTES_PER_TURN
+    }
+
+    /// Logs the deletions that the expiry sweep has found. If that is not possible now, a change of the route or a later sweep does.
+    pub(crate) fn delete_expired_keys(&mut self, partition: PartitionId) {
+        if !self.store.has_expired_keys(partition)
+            || !self.replicator.is_serving(partition)
+            || !self.replicator.admit_paced_write(partition, SizeClass::from_request_bytes(SWEEP_WRITE_BYTES))
+        {
+            return;
+        }
+        let Some(next_version) = self.get_next_version(partition) else { return };
+        let call = Call { next_version: Some(next_version), ..self.create_call(partition) };
+        if let Some(payload) = self.store.delete_expired_keys(call) {
+            self.replicator.append_entry(partition, payload);
+        }
+    }
+}

@@ -1,0 +1,9 @@
+//! The execution of requests in their partitions, and the requests and replies that wait.
+
+pub(crate) mod backup_reads;
+pub(crate) mod blocking;
+pub(crate) mod commits;
+pub(crate) mod execution;
+pub(crate) mod request;
+pub(crate) mod tasks;
+pub(crate) mod waiting;

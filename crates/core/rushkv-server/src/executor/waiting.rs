@@ -1,0 +1,801 @@
+//! Requests that cannot execute yet, and the order among the requests of one connection.
+//!
+//! A request that has to wait is *parked*: its bytes are copied, and it joins the queue for its reason.
+//! Parked requests have had no effect, so a timeout refuses them with a retryable error, and those of a
+//! closed connection are dropped.
+//!
+//! On a RESP connection, at most one request per partition waits for something outside the connection.
+//! Later ones wait for it as their predecessor. Requests for other partitions pass, and their replies are
+//! delayed in the connection's reply queue. Native calls have no order.
+//!
+//! A pipeline is parked as a whole while its first read waits for a confirmation. Like input in the buffer, its requests do not
+//! age while their predecessors execute, or while the client does not read.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use hashbrown::hash_map::Entry;
+use rushkv_replication::SizeClass;
+use rushkv_resp::limits::MAX_VALUE_BYTES;
+use rushkv_resp::native::{DeclineReason, ReadMode};
+use rushkv_store::{KeyPage, Ticket};
+use rushkv_types::driver::{ConnectionId, Host};
+use rushkv_types::{Duration, Instant, PartitionId, Slot, Version};
+
+use crate::admission::long_requests::{NATIVE_QUEUE_TIMEOUT, ScriptRefusals};
+use crate::compat::late_writes::MIN_FREEZE_DURATION;
+use crate::executor::backup_reads::NATIVE_READ_TIMEOUT;
+use crate::executor::blocking::BlockedRequests;
+use crate::executor::request::{Destination, Operation, Origin, ParkedRequest, Request};
+use crate::frontend::clients::LARGE_TRANSFER_BYTES;
+use crate::frontend::connection::Barrier;
+use crate::{HashMap, Server, ServerSettings, create_hash_map};
+
+/// Reads that wait less than this for a confirmation get backpressure, like the reads of a working primary.
+const STALL_TIMEOUT: Duration = Duration::from_millis(50);
+
+/// Why a request cannot execute.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Wait {
+    /// The partition is reconfiguring, or its lease has lapsed.
+    Route(PartitionId),
+    /// The read needs a lease or a confirmation. It does not wait behind the writes that these would not release.
+    Confirmation(PartitionId),
+    /// The partition accepts no more writes for now.
+    WriteCapacity(PartitionId),
+    /// The writes of this class have used up their share of the rate that lets a learner catch up.
+    LearnerPacing(PartitionId, SizeClass),
+    /// The request is long. See [`crate::admission::long_requests`].
+    LongQueue(PartitionId),
+    /// The store is loading data.
+    Load(Ticket),
+    /// The connection has too many unsent replies.
+    Output(ConnectionId),
+    /// The connection has unexecuted input, which may abandon this pop. See [`crate::compat::abandoned_pops`].
+    Input(ConnectionId),
+    /// The reply is large, and the client buffers have no spare memory.
+    Memory,
+    /// An earlier request of the same connection and partition is parked.
+    Predecessor,
+    /// The keys of a blocking command are absent. See [`crate::executor::blocking`].
+    Keys,
+    /// A blocked request of the slot has been woken, and runs before this write. See [`crate::executor::blocking`].
+    Precedence(Slot),
+    /// The result depends on the remaining time of a key, and the wall clocks disagree.
+    Clocks,
+    /// The write's client has ended its input, and the manager's clock may show that the write is late.
+    ManagerClock,
+}
+
+impl Wait {
+    /// Returns the reason that a refusal gives, as a predicate of "partition 7".
+    pub(crate) fn describe_reason(self) -> &'static str {
+        match self {
+            Self::Route(_) | Self::Confirmation(_) => "is reconfiguring",
+            Self::WriteCapacity(_) => {
+                "is not accepting writes: it is overloaded, short of members or out of space"
+            }
+            Self::LearnerPacing(..) => "limits writes of this size until a new copy has caught up",
+            Self::LongQueue(_) => "has a queue of long requests",
+            Self::Load(_) => "is waiting for the disk, for memory or for a long request",
+            Self::Memory => "has a large reply, and the server is short of memory for it",
+            Self::Clocks => {
+                "cannot determine a remaining TTL, because the wall clocks disagree or cannot be compared"
+            }
+            Self::Keys => "has too many blocked commands of this connection",
+            Self::Output(_)
+            | Self::Input(_)
+            | Self::ManagerClock
+            | Self::Predecessor
+            | Self::Precedence(_) => "was not reached before the timeout",
+        }
+    }
+}
+
+/// The unanswered requests of one RESP connection in one partition.
+#[derive(Default)]
+struct Sequence {
+    uncommitted_count: usize,
+    has_parked_head: bool,
+    /// The requests that wait for the parked head, in order.
+    followers: VecDeque<ParkedRequest>,
+    following_write_count: usize,
+}
+
+#[derive(Default)]
+struct WaitQueue {
+    requests: VecDeque<ParkedRequest>,
+    is_woken: bool,
+}
+
+/// All parked requests.
+pub(crate) struct WaitingRequests {
+    /// The non-empty queues for all reasons but [`Wait::Load`], [`Wait::Predecessor`] and [`Wait::Keys`].
+    queues: BTreeMap<Wait, WaitQueue>,
+    /// The queues whose first request should be tried again.
+    woken: VecDeque<Wait>,
+    /// The same for [`Wait::WriteCapacity`], by the order of the first request. Partitions compete for the capacity
+    /// of the engine, and in any fixed order the last ones would starve.
+    woken_writes: BTreeSet<(Instant, Wait)>,
+    loading: HashMap<Ticket, ParkedRequest>,
+    /// Requests that wait only for turn budget.
+    pub runnable: VecDeque<ParkedRequest>,
+    pub blocked: BlockedRequests,
+    sequences: HashMap<(ConnectionId, PartitionId), Sequence>,
+    script_refusals: ScriptRefusals,
+    request_count: usize,
+}
+
+/// The state of the earlier requests of a connection in one partition.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Predecessors {
+    pub is_any_parked: bool,
+    pub is_any_uncommitted: bool,
+    /// Whether a write waits behind the first parked request.
+    pub has_following_write: bool,
+}
+
+impl WaitingRequests {
+    pub(crate) fn new(seed: u64) -> Self {
+        Self {
+            queues: BTreeMap::new(),
+            woken: VecDeque::new(),
+            woken_writes: BTreeSet::new(),
+            loading: create_hash_map(seed),
+            runnable: VecDeque::new(),
+            blocked: BlockedRequests::default(),
+            sequences: create_hash_map(seed),
+            script_refusals: ScriptRefusals::default(),
+            request_count: 0,
+        }
+    }
+
+    /// Returns whether any request waits for a load.
+    pub(crate) fn has_pending_load(&self) -> bool {
+        !self.loading.is_empty()
+    }
+
+    /// Returns whether a job runs a script in `partition`, or its result is being logged.
+    fn has_running_script(&self, partition: PartitionId) -> bool {
+        self.loading.values().any(|request| {
+            request.has_script
+                && request.header.has_passed_long_queue
+                && request.header.partition == partition
+        })
+    }
+
+    /// Returns the time since the arrival of the request that waits for `ticket`, if there is one.
+    pub(crate) fn get_request_age(&self, ticket: Ticket, now: Instant) -> Option<Duration> {
+        self.loading.get(&ticket).map(|request| now - request.header.received_at)
+    }
+
+    /// Restarts the hold timeout of the request with `ticket`, for this attempt only.
+    pub(crate) fn record_progress(&mut self, ticket: Ticket, now: Instant) {
+        if let Some(request) = self.loading.get_mut(&ticket) {
+            request.progressed_at = now;
+        }
+    }
+
+    pub(crate) fn get_request_count(&self) -> usize {
+        self.request_count
+    }
+
+    /// Returns whether any request is ready for another attempt.
+    #[inline]
+    pub(crate) fn has_woken(&self) -> bool {
+        !self.woken.is_empty() || !self.woken_writes.is_empty() || !self.runnable.is_empty()
+    }
+
+    #[inline]
+    pub(crate) fn get_predecessors(&self, origin: Origin, partition: PartitionId) -> Predecessors {
+        let sequence =
+            origin.is_ordered().then(|| self.sequences.get(&(origin.connection, partition))).flatten();
+        sequence.map_or_else(Predecessors::default, |sequence| Predecessors {
+            is_any_parked: sequence.has_parked_head,
+            is_any_uncommitted: sequence.uncommitted_count > 0,
+            has_following_write: sequence.following_write_count > 0,
+        })
+    }
+
+    #[inline]
+    pub(crate) fn add_uncommitted_reply(&mut self, origin: Origin, partition: PartitionId) {
+        self.update_sequence(origin, partition, |sequence| sequence.uncommitted_count += 1);
+    }
+
+    #[inline]
+    pub(crate) fn remove_uncommitted_reply(&mut self, origin: Origin, partition: PartitionId) {
+        self.update_sequence(origin, partition, |sequence| sequence.uncommitted_count -= 1);
+    }
+
+    /// Retries the requests that wait for `partition`.
+    #[inline]
+    pub(crate) fn wake_partition(&mut self, partition: PartitionId) {
+        self.wake_queue(Wait::Confirmation(partition));
+        self.wake_queue(Wait::Route(partition));
+        self.wake_queue(Wait::WriteCapacity(partition));
+        let range = Wait::LearnerPacing(partition, SizeClass::default())
+            ..=Wait::LearnerPacing(partition, SizeClass::LARGEST);
+        let paced_waits: Vec<_> = self.queues.range(range).map(|(&wait, _)| wait).collect();
+        paced_waits.into_iter().for_each(|wait| self.wake_queue(wait));
+    }
+
+    /// Retries all requests that wait for `wait`, even if the first has to wait again.
+    pub(crate) fn wake_whole_queue(&mut self, wait: Wait) {
+        self.runnable.extend(self.queues.remove(&wait).unwrap_or_default().requests);
+    }
+
+    /// Retries all requests that wait for the output of `connection`, since any of them may be the oldest. That wait does
+    /// not count against their next load.
+    pub(crate) fn wake_output_waiters(&mut self, connection: ConnectionId, now: Instant) {
+        for mut request in self.queues.remove(&Wait::Output(connection)).unwrap_or_default().requests {
+            (request.output_ready_at, request.progressed_at) = (now, now);
+            self.runnable.push_back(request);
+        }
+    }
+
+    /// Returns the partitions in which a long request waits for admission.
+    #[inline]
+    pub(crate) fn list_long_queues(&self) -> Vec<PartitionId> {
+        let get_partition = |(wait, _): (&Wait, _)| match *wait {
+            Wait::LongQueue(partition) => Some(partition),
+            _ => None,
+        };
+        self.queues.range(Wait::LongQueue(PartitionId::FIRST)..).map_while(get_partition).collect()
+    }
+
+    /// Returns whether the first request that waits for `wait` has been held since `time` or earlier.
+    pub(crate) fn has_held_request(&self, wait: Wait, time: Instant) -> bool {
+        let first = self.queues.get(&wait).and_then(|queue| queue.requests.front());
+        first.is_some_and(|request| request.held_since <= time)
+    }
+
+    /// Returns whether a read waits for `wait`, and has been held since `time` or earlier.
+    pub(crate) fn has_held_read(&self, wait: Wait, time: Instant) -> bool {
+        let requests = self.queues.get(&wait).into_iter().flat_map(|queue| &queue.requests);
+        requests.take_while(|request| request.held_since <= time).any(|request| !request.is_write)
+    }
+
+    /// Returns whether the first request that waits for `wait` has done so for long, and not just for turn budget.
+    fn is_queue_stalled(&self, wait: Wait, now: Instant) -> bool {
+        let first =
+            self.queues.get(&wait).filter(|queue| !queue.is_woken).and_then(|queue| queue.requests.front());
+        first.is_some_and(|request| now - request.held_since >= STALL_TIMEOUT)
+    }
+
+    /// Moves the first reads that wait for a confirmation to the queue for the route, while they satisfy `is_released`.
+    /// The two queues take turns, so a new read does not wait for the backlog of an outage.
+    fn separate_read_backlog(
+        &mut self,
+        partition: PartitionId,
+        is_released: impl Fn(&ParkedRequest) -> bool,
+    ) {
+        let wait = Wait::Confirmation(partition);
+        while let Some(queue) = self.queues.get_mut(&wait)
+            && let Some(request) = queue.requests.pop_front_if(|request| is_released(request))
+        {
+            if queue.requests.is_empty() {
+                self.queues.remove(&wait);
+            }
+            self.enqueue_request(Wait::Route(partition), request);
+            self.wake_queue(Wait::Route(partition));
+        }
+    }
+
+    /// Returns whether a request for the cache of `partition` that arrived by `time` waits for the store or for
+    /// turn budget.
+    pub(crate) fn has_active_request(&self, partition: PartitionId, time: Instant) -> bool {
+        self.runnable.iter().chain(self.loading.values()).any(
+            |ParkedRequest { header, held_since, .. }| {
+                header.partition == partition
+                    && *held_since <= time
+                    && !matches!(header.operation, Operation::ScanKeys(_))
+            },
+        )
+    }
+
+    /// Makes the first long request of `partition` that `is_allowed` accepts runnable, restarts its hold timeout, and returns it.
+    pub(crate) fn start_long_request(
+        &mut self,
+        partition: PartitionId,
+        is_allowed: impl Fn(&ParkedRequest) -> bool,
+        now: Instant,
+    ) -> Option<&ParkedRequest> {
+        let wait = Wait::LongQueue(partition);
+        let requests = &mut self.queues.get_mut(&wait).expect("the partition has a queue").requests;
+        let mut request = requests.remove(requests.iter().position(is_allowed)?)?;
+        if requests.is_empty() {
+            self.queues.remove(&wait);
+        }
+        (request.header.has_passed_long_queue, request.held_since, request.progressed_at) = (true, now, now);
+        self.runnable.push_front(request);
+        self.runnable.front()
+    }
+
+    #[inline]
+    pub(crate) fn has_queue(&self, wait: Wait) -> bool {
+        self.queues.contains_key(&wait)
+    }
+
+    /// Returns whether a write waits for `partition`, or has been woken for capacity that all partitions share.
+    #[inline]
+    pub(crate) fn has_earlier_write(&self, partition: PartitionId) -> bool {
+        !self.woken_writes.is_empty() || self.has_queue(Wait::WriteCapacity(partition))
+    }
+
+    /// Retries the requests that wait for `wait`, until one of them has to wait for it again.
+    pub(crate) fn wake_queue(&mut self, wait: Wait) {
+        if let Some(queue) = self.queues.get_mut(&wait)
+            && !std::mem::replace(&mut queue.is_woken, true)
+        {
+            self.schedule_queue(wait);
+        }
+    }
+
+    fn schedule_queue(&mut self, wait: Wait) {
+        match (wait, self.queues[&wait].requests.front()) {
+            (Wait::WriteCapacity(_), Some(first)) => {
+                _ = self.woken_writes.insert((first.get_write_order(), wait))
+            }
+            _ => self.woken.push_back(wait),
+        }
+    }
+
+    /// Applies `update` to the sequence of an ordered origin, and keeps the sequence only while it is in use.
+    #[inline]
+    fn update_sequence(
+        &mut self,
+        origin: Origin,
+        partition: PartitionId,
+        update: impl FnOnce(&mut Sequence),
+    ) {
+        if origin.is_ordered() {
+            let mut entry = match self.sequences.entry((origin.connection, partition)) {
+                Entry::Occupied(entry) => entry,
+                Entry::Vacant(entry) => entry.insert_entry(Sequence::default()),
+            };
+            update(entry.get_mut());
+            if entry.get().uncommitted_count == 0 && !entry.get().has_parked_head {
+                entry.remove();
+            }
+        }
+    }
+
+    pub(crate) fn enqueue_request(&mut self, wait: Wait, mut request: ParkedRequest) {
+        match wait {
+            Wait::Load(ticket) => {
+                request.header.ticket = Some(ticket);
+                assert!(self.loading.insert(ticket, request).is_none(), "ticket {ticket} has two requests");
+            }
+            Wait::Predecessor => {
+                let (origin, partition) = (request.header.origin, request.header.partition);
+                self.update_sequence(origin, partition, |sequence| {
+                    sequence.following_write_count += usize::from(request.is_write);
+                    sequence.followers.push_back(request);
+                });
+            }
+            Wait::Keys => self.blocked.insert_request(request),
+            // A request that has already waited in the store keeps its position among later arrivals.
+            Wait::WriteCapacity(_) | Wait::LearnerPacing(..) | Wait::LongQueue(_) => {
+                let requests = &mut self.queues.entry(wait).or_default().requests;
+                let index = requests.partition_point(|other| match wait {
+                    Wait::WriteCapacity(_) | Wait::LearnerPacing(..) => {
+                        other.get_write_order() <= request.get_write_order()
+                    }
+                    _ => other.held_since <= request.held_since,
+                });
+                requests.insert(index, request);
+            }
+            _ => self.queues.entry(wait).or_default().requests.push_back(request),
+        }
+    }
+
+    /// Removes the next request to retry, with the reason for which it waited if it came from a queue.
+    fn pop_woken_request(&mut self) -> Option<(ParkedRequest, Option<Wait>)> {
+        if let Some(request) = self.runnable.pop_front() {
+            return Some((request, None));
+        }
+        loop {
+            let wait = self.woken.pop_front().or_else(|| Some(self.woken_writes.pop_first()?.1))?;
+            let Some(queue) = self.queues.get_mut(&wait).filter(|queue| queue.is_woken) else { continue };
+            let request = queue.requests.pop_front().expect("a stored queue is not empty");
+            match queue.requests.is_empty() {
+                true => drop(self.queues.remove(&wait)),
+                false => self.schedule_queue(wait),
+            }
+            return Some((request, Some(wait)));
+        }
+    }
+
+    /// Puts back the first request of a queue whose reason persists. The rest of the queue stays untried.
+    fn restore_first_request(&mut self, wait: Wait, request: ParkedRequest) {
+        let queue = self.queues.entry(wait).or_default();
+        queue.requests.push_front(request);
+        queue.is_woken = false;
+    }
+}
+
+/// Returns the time after which `request` is refused if it waits for `wait`.
+fn get_timeout(settings: &ServerSettings, wait: Wait, request: &ParkedRequest) -> Duration {
+    match (wait, request.header.origin.destination) {
+        // The native client would retry at once, and the request would only lose its position.
+        (Wait::LongQueue(_), Destination::Tag(_)) => NATIVE_QUEUE_TIMEOUT,
+        (Wait::Confirmation(_) | Wait::Route(_), Destination::Tag(_))
+            if request.header.origin.read_mode != ReadMode::Primary =>
+        {
+            NATIVE_READ_TIMEOUT
+        }
+        _ => settings.hold_timeout,
+    }
+}
+
+impl Server {
+    /// Parks a request that has just been parsed.
+    pub(crate) fn park_request(&mut self, host: &mut dyn Host, wait: Wait, request: &Request<'_>) {
+        let (origin, partition, limits) =
+            (request.header.origin, request.header.partition, self.clients.limits);
+        let Some(connection) = self.clients.modify_connection(origin.connection) else { return };
+        let mut parked = ParkedRequest::new(request);
+        if let Err(error) = parked.check_index_size() {
+            return self.send_error(host, origin, format!("ERR {error}"));
+        }
+        let is_held = match wait {
+            // The command may block after any other wait.
+            _ if parked.can_block() => true,
+            Wait::Route(_) => !self.replicator.is_serving(partition),
+            Wait::Confirmation(_) => {
+                self.waiting.is_queue_stalled(wait, self.now) && !self.replicator.is_serving(partition)
+            }
+            Wait::WriteCapacity(_) | Wait::LearnerPacing(..) | Wait::Clocks => true,
+            Wait::LongQueue(_) => {
+                self.waiting.has_queue(Wait::WriteCapacity(partition))
+                    || self.waiting.has_queue(Wait::LearnerPacing(partition, SizeClass::LARGEST))
+            }
+            _ => false,
+        };
+        // Large writes occupy their partition in turn, and are paced best by a pause. Only a script takes seconds.
+        let mut waits_for_job = || {
+            self.store.is_partition_occupied(partition)
+                && (request.frames.len() < LARGE_TRANSFER_BYTES
+                    || self.waiting.has_running_script(partition)
+                        && self.waiting.script_refusals.admit_refusal(origin.connection, self.now))
+        };
+        if connection.is_hold_queue_full(limits, request.frames.len()) && (is_held || waits_for_job()) {
+            host.count_event("server_hold_queue_full");
+            return self.refuse_request(host, origin, partition, wait.describe_reason());
+        }
+        if parked.can_block() && !connection.is_native {
+            connection.barrier = Barrier::BlockingCommand;
+        }
+        request.commands.iter().for_each(|&command| self.scripts.remember_script(command));
+        parked.yield_to_lighter_connections(connection.parked_bytes, self.settings.hold_timeout);
+        connection.parked_count += 1;
+        connection.parked_bytes += parked.get_memory_bytes();
+        parked.header.origin = self.defer_reply(origin).begin_delay(wait.into(), self.now);
+        self.waiting.request_count += 1;
+        self.waiting.update_sequence(origin, partition, |sequence| sequence.has_parked_head = true);
+        if wait == Wait::Confirmation(partition) {
+            self.waiting.separate_read_backlog(partition, |request| {
+                self.now - request.held_since >= STALL_TIMEOUT
+                    && self.replicator.has_lease(partition, request.header.ready_at.time)
+            });
+        }
+        self.waiting.enqueue_request(wait, parked);
+        // The write may wait only for its turn among the woken ones, and then no notification would wake it.
+        if matches!(wait, Wait::WriteCapacity(_)) && !self.waiting.woken_writes.is_empty() {
+            self.waiting.wake_queue(wait);
+        }
+        // The failed attempt and the copy count against the turn's budget.
+        self.now = host.read_clock();
+    }
+
+    /// Retries the next woken request, if there is one.
+    pub(crate) fn resume_woken_request(&mut self, host: &mut dyn Host) {
+        if let Some((request, previous_wait)) = self.waiting.pop_woken_request() {
+            self.resume_request(host, request, previous_wait);
+        }
+    }
+
+    /// Retries a request whose data has been loaded. It ignores the turn budget, because the data is
+    /// pinned only until the end of the turn. Only a short read yields, after replies of the size of the largest value.
+    pub(crate) fn resume_loaded_request(&mut self, host: &mut dyn Host, ticket: Ticket) {
+        let Some(mut request) = self.waiting.loading.remove(&ticket) else { return };
+        if self.turn.reply_bytes >= MAX_VALUE_BYTES
+            && !request.is_write
+            && !request.header.has_passed_long_queue
+        {
+            request.header.ticket = None;
+            return self.waiting.runnable.push_back(request);
+        }
+        self.resume_request(host, request, None);
+    }
+
+    /// Answers the request that started the key scan `ticket`, or repeats it if the lease has lapsed or the page
+    /// depends on an uncommitted time.
+    pub(crate) fn finish_key_scan(&mut self, host: &mut dyn Host, ticket: Ticket, page: KeyPage) {
+        let Some(mut request) = self.waiting.loading.remove(&ticket) else { return };
+        if !self.confirm_read(host, &request.header) {
+            return self.waiting.runnable.push_back(request);
+        }
+        if page.needs_time_commit {
+            host.count_event("server_key_scan_repeated");
+            let wait = self.commit_time(request.header.partition);
+            request.header.ticket = None;
+            return self.waiting.enqueue_request(wait, request);
+        }
+        let reply = request.visit_request(|request| self.encode_key_page(host, request, page));
+        self.release_request(&request);
+        self.send_reply(host, request.header.origin, Version::NONE, &reply);
+    }
+
+    fn resume_request(
+        &mut self,
+        host: &mut dyn Host,
+        mut request: ParkedRequest,
+        previous_wait: Option<Wait>,
+    ) {
+        self.exclude_ready_time(&mut request);
+        let (start, origin, limits) = (self.now, request.header.origin, self.clients.limits);
+        let Some(connection) = self.clients.modify_connection(origin.connection) else {
+            return self.release_request(&request);
+        };
+        // An element that is popped for a closed socket is lost.
+        if connection.has_input_ended && request.blocking_order.is_some() {
+            // The writes behind the command were meant to follow its reply, so they are late.
+            connection.input_ages.raise_ages(self.settings.late_write_timeout);
+            self.send_error(host, origin, "TIMEDOUT the input ended while the command was blocked");
+            return self.release_request(&request);
+        }
+        if connection.is_input_end_hidden && request.blocking_order.is_some() && request.is_write {
+            let reason = "cannot serve a blocked command with this much input behind it";
+            self.refuse_request(host, origin, request.header.partition, reason);
+            return self.release_request(&request);
+        }
+        // The request with the first reservation delays all other output, so only sendable bytes count for it.
+        let reply_bytes = match origin.destination {
+            Destination::Reserved(index) if !connection.output.is_first_reservation(index) => {
+                connection.get_reply_bytes()
+            }
+            Destination::Tag(_) => connection.get_reply_bytes(),
+            _ => connection.output.get_sendable_bytes(),
+        };
+        // The reply of a finished job is already in memory.
+        let wait = if reply_bytes >= limits.output_bytes && !request.header.has_long_work() {
+            connection.has_output_waiters = true;
+            Some(Wait::Output(origin.connection))
+        } else {
+            let sees_pending =
+                self.waiting.get_predecessors(origin, request.header.partition).is_any_uncommitted;
+            request.visit_request(|request| self.attempt_request(host, request, sees_pending))
+        };
+        if wait.is_some() {
+            self.now = host.read_clock();
+        }
+        self.charge_turn(start);
+        request.header.ticket = None;
+        request.header.origin = wait.map_or(origin, |wait| origin.begin_delay(wait.into(), self.now));
+        match wait {
+            None => self.exclude_ready_time(&mut request),
+            Some(Wait::Output(_)) if origin.is_ordered() => request.ready_since = Some(self.now),
+            Some(_) => request.ready_since = None,
+        }
+        let waiting_since = if matches!(wait, Some(Wait::Load(_))) {
+            request.held_since.max(request.output_ready_at)
+        } else {
+            request.held_since
+        };
+        match wait {
+            None => self.release_request(&request),
+            Some(wait)
+                if !matches!(wait, Wait::Output(_) | Wait::Keys)
+                    && self.now - waiting_since >= get_timeout(&self.settings, wait, &request) =>
+            {
+                self.expire_request(host, wait, &request)
+            }
+            Some(wait) if previous_wait == Some(wait) => self.waiting.restore_first_request(wait, request),
+            Some(wait) if request.header.has_precedence => {
+                self.waiting.enqueue_with_precedence(wait, request, self.now)
+            }
+            Some(wait) => self.waiting.enqueue_request(wait, request),
+        }
+    }
+
+    /// Excludes the time since [`ParkedRequest::ready_since`] from the age of `request`, unless it is a stall that the client
+    /// has not caused.
+    #[inline]
+    fn exclude_ready_time(&self, request: &mut ParkedRequest) {
+        let Some(ready_since) = request.ready_since else { return };
+        let has_blocked_output = || {
+            self.clients.get_connection(request.header.origin.connection).is_some_and(|connection| {
+                connection.is_write_blocked
+                    || connection.unblocked_at >= Some(self.arrival_clock.adjust_time(ready_since))
+            })
+        };
+        if self.now - ready_since < MIN_FREEZE_DURATION || has_blocked_output() {
+            request.reduce_age(self.now - ready_since);
+        }
+        request.ready_since = Some(self.now);
+    }
+
+    /// Forgets a parked request that has executed or been answered, and lets its successor run.
+    fn release_request(&mut self, request: &ParkedRequest) {
+        let origin = request.header.origin;
+        if let Some(connection) = self.clients.modify_connection(origin.connection) {
+            connection.parked_count -= 1;
+            connection.parked_bytes -= request.get_memory_bytes();
+        }
+        self.waiting.request_count -= 1;
+        let mut successor = None;
+        self.waiting.update_sequence(origin, request.header.partition, |sequence| {
+            successor = sequence.followers.pop_front();
+            sequence.has_parked_head = successor.is_some();
+            sequence.following_write_count -=
+                usize::from(successor.as_ref().is_some_and(|next| next.is_write));
+        });
+        if let Some(mut successor) = successor {
+            successor.succeed_request(request, self.now);
+            self.waiting.runnable.push_back(successor);
+        }
+        if request.header.has_precedence {
+            self.waiting.pass_precedence(request, self.now);
+        }
+    }
+
+    pub(crate) fn expire_request(&mut self, host: &mut dyn Host, wait: Wait, request: &ParkedRequest) {
+        if let Wait::Load(ticket) = wait {
+            self.store.cancel_request(request.header.partition, ticket);
+        }
+        if self.clients.get_connection(request.header.origin.connection).is_some()
+            && !self.decline_read(host, request.header.origin, DeclineReason::Overloaded)
+        {
+            host.count_event("server_hold_timeout");
+            self.refuse_request(
+                host,
+                request.header.origin,
+                request.header.partition,
+                wait.describe_reason(),
+            );
+        }
+        self.release_request(request);
+    }
+
+    /// Refuses the requests that have waited for `hold_timeout` at the time `now`, drops those of closed
+    /// connections, and retries the first request of every partition's queues.
+    pub(crate) fn expire_waiting_requests(&mut self, host: &mut dyn Host, now: Instant) {
+        let has_abandoned_requests = std::mem::take(&mut self.clients.has_abandoned_requests);
+        self.check_blocked_requests(host);
+        let must_wait = self.replicator.has_clock_disagreement() || self.replicator.is_wall_time_unverified();
+        if !must_wait || self.replicator.is_clock_disagreement_persistent() {
+            self.waiting.wake_whole_queue(Wait::Clocks);
+        } else if self.waiting.has_queue(Wait::Clocks) {
+            // An idle server compares no clocks.
+            self.replicator.watch_peers();
+        }
+        let is_abandoned = |request: &ParkedRequest| {
+            has_abandoned_requests && self.clients.get_connection(request.header.origin.connection).is_none()
+        };
+        let is_expired = |wait, request: &ParkedRequest| {
+            now - request.progressed_at >= get_timeout(&self.settings, wait, request)
+        };
+        let loads = self
+            .waiting
+            .loading
+            .extract_if(|&ticket, request| is_expired(Wait::Load(ticket), request) || is_abandoned(request));
+        let mut removed: Vec<_> = loads.map(|(ticket, request)| (Wait::Load(ticket), request)).collect();
+        let mut held_partitions = Vec::new();
+        self.waiting.queues.retain(|&wait, WaitQueue { requests, .. }| {
+            // These queues are not in the order of their timeouts, so any request may expire first.
+            let is_unordered = matches!(
+                wait,
+                Wait::LongQueue(_)
+                    | Wait::WriteCapacity(_)
+                    | Wait::LearnerPacing(..)
+                    | Wait::Precedence(_)
+                    | Wait::Clocks
+            );
+            let is_ended =
+                |request: &ParkedRequest| is_abandoned(request) || is_unordered && is_expired(wait, request);
+            if (has_abandoned_requests || is_unordered) && requests.iter().any(is_ended) {
+                let ended: VecDeque<_>;
+                (ended, *requests) = std::mem::take(requests).into_iter().partition(is_ended);
+                removed.extend(ended.into_iter().map(|request| (wait, request)));
+            }
+            // A client that reads slowly gets its replies late, not errors.
+            if let Wait::Route(partition)
+            | Wait::Confirmation(partition)
+            | Wait::WriteCapacity(partition)
+            | Wait::LearnerPacing(partition, _) = wait
+            {
+                while let Some(request) = requests.pop_front_if(|request| is_expired(wait, request)) {
+                    removed.push((wait, request));
+                }
+                held_partitions.push(partition);
+            }
+            !requests.is_empty()
+        });
+        held_partitions.into_iter().for_each(|partition| self.waiting.wake_partition(partition));
+        for (wait, request) in removed {
+            self.expire_request(host, wait, &request);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::executor::request::{Operation, RequestHeader};
+
+    fn create_request(arrival: u64) -> ParkedRequest {
+        let header = RequestHeader {
+            origin: Origin::new_ordered(Default::default()),
+            operation: Operation::Clear,
+            partition: PartitionId::FIRST,
+            slot: 0,
+            protocol: rushkv_resp::Protocol::Resp2,
+            envelope: None,
+            received_at: Instant(arrival),
+            start_deadline: Instant::NEVER,
+            reset_deadline: Instant::NEVER,
+            ready_at: Default::default(),
+            ticket: None,
+            has_passed_long_queue: false,
+            has_precedence: false,
+        };
+        let request = Request { header, watches: &[], frames: &[], commands: &[], buffer: None };
+        ParkedRequest::new(&request)
+    }
+
+    #[test]
+    fn wait_for_output_restarts_the_timeout_of_loads_only() {
+        let (mut waiting, connection) = (WaitingRequests::new(1), Default::default());
+        waiting.enqueue_request(Wait::Output(connection), create_request(1));
+        waiting.wake_output_waiters(connection, Instant(9));
+        let request = waiting.runnable.pop_front().unwrap();
+        assert_eq!((request.held_since, request.output_ready_at), (Instant(1), Instant(9)));
+    }
+
+    #[test]
+    fn partitions_get_write_capacity_in_the_order_of_their_writes() {
+        let mut waiting = WaitingRequests::new(1);
+        for (partition, arrival) in [(0, 3), (0, 5), (1, 1), (1, 2), (1, 4)] {
+            waiting.enqueue_request(Wait::WriteCapacity(PartitionId(partition)), create_request(arrival));
+        }
+        (0..2).for_each(|index| waiting.wake_partition(PartitionId(index)));
+        let woken = std::iter::from_fn(|| waiting.pop_woken_request());
+        assert!(woken.map(|(request, _)| request.header.received_at.0).eq(1..=5));
+    }
+
+    #[test]
+    fn a_new_write_does_not_pass_the_woken_write_of_another_partition() {
+        let mut waiting = WaitingRequests::new(1);
+        waiting.enqueue_request(Wait::WriteCapacity(PartitionId(0)), create_request(1));
+        assert!(!waiting.has_earlier_write(PartitionId(1)));
+        waiting.wake_partition(PartitionId(0));
+        assert!(waiting.has_earlier_write(PartitionId(1)));
+        waiting.pop_woken_request();
+        assert!(!waiting.has_earlier_write(PartitionId(1)));
+    }
+
+    #[test]
+    fn a_write_of_a_light_connection_passes_a_backlog_until_that_nears_its_timeout() {
+        let mut waiting = WaitingRequests::new(1);
+        for (arrival_ms, parked_bytes) in [(0, 8 << 20), (1_000, 1 << 20), (2_000, 1 << 10), (3_500, 0)] {
+            let mut request = create_request(arrival_ms * 1_000_000);
+            request.yield_to_lighter_connections(parked_bytes, Duration::from_secs(4));
+            waiting.enqueue_request(Wait::WriteCapacity(PartitionId::FIRST), request);
+        }
+        waiting.wake_partition(PartitionId::FIRST);
+        let woken = std::iter::from_fn(|| waiting.pop_woken_request());
+        let arrivals_ms: Vec<_> = woken.map(|(request, _)| request.held_since.0 / 1_000_000).collect();
+        assert_eq!(arrivals_ms, [2_000, 0, 3_500, 1_000]);
+    }
+
+    #[test]
+    fn writes_wait_for_capacity_in_the_order_of_their_arrival() {
+        let mut waiting = WaitingRequests::new(1);
+        for arrival in [2, 3, 1] {
+            waiting.enqueue_request(Wait::WriteCapacity(PartitionId::FIRST), create_request(arrival));
+        }
+        waiting.wake_partition(PartitionId::FIRST);
+        let woken = std::iter::from_fn(|| waiting.pop_woken_request());
+        assert_eq!(woken.map(|(request, _)| request.header.received_at.0).collect::<Vec<_>>(), [1, 2, 3]);
+    }
+}

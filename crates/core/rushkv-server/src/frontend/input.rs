@@ -1,0 +1,446 @@
+//! Framing of client input, and the dispatch of each RESP command or native call.
+//!
+//! Requests run directly from the driver's receive buffer. Only a partial request, or the input that is
+//! left when a limit is reached, is copied into the connection.
+
+use std::ops::ControlFlow::{self, Break, Continue};
+use std::sync::Arc;
+
+use rushkv_commands::{Command, SharedBuffer, is_transaction_delimiter, resolve_command};
+use rushkv_resp::native::{self, ClientFrame};
+use rushkv_resp::{ParsedRequest, Protocol, encode_request, split_arguments};
+use rushkv_types::driver::{ConnectionId, Host};
+use rushkv_types::{PartitionId, Version};
+
+use crate::Server;
+use crate::executor::execution::Submission;
+use crate::executor::request::{Destination, Operation, Origin, visit_commands};
+use crate::frontend::connection::{Barrier, Connection, Identity};
+use crate::frontend::local::{CommandResult, needs_earlier_replies, needs_map};
+use crate::server::Phase;
+
+/// The number of requests that one connection executes while other connections wait for their share.
+const REQUESTS_PER_ROUND: usize = 128;
+/// The same limit for the size of the replies of its reads.
+const REPLY_BYTES_PER_ROUND: usize = 64 << 10;
+/// The size up to which the input of a connection without a backlog precedes the backlogs of others.
+const SHORT_INPUT_BYTES: usize = 1 << 10;
+/// A parked request keeps an input buffer of this size instead of a copy. A smaller one would be mostly spare capacity.
+const MIN_SHARED_INPUT_BYTES: usize = 2 << 20;
+/// A native client gets a frame for each part of this size of an incomplete call, because its ping waits behind that call.
+const PROGRESS_REPORT_BYTES: usize = 64 << 10;
+
+/// Why the execution of a connection's input ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Stop {
+    /// The rest of the input is at most a part of one request.
+    NeedsInput,
+    /// A limit or a barrier was reached.
+    Blocked,
+}
+
+/// The number of input bytes consumed, or the reason for consuming none.
+type Step = ControlFlow<Stop, usize>;
+
+impl Server {
+    pub(crate) fn accept_connection(&mut self, host: &mut dyn Host, id: ConnectionId, address: &str) {
+        if self.clients.get_connection_count() >= self.settings.max_connections {
+            self.counters.rejected_connections += 1;
+            host.write_client(id, b"-ERR max number of clients reached\r\n");
+            return host.close_client(id);
+        }
+        self.counters.accepted_connections += 1;
+        self.arrival_clock.record_input(self.now);
+        self.clients.add_connection(
+            id,
+            address,
+            self.get_initial_identity(),
+            self.replicator.get_map().revision,
+            self.now,
+        );
+    }
+
+    pub(crate) fn handle_client_data(&mut self, host: &mut dyn Host, id: ConnectionId, bytes: &[u8]) {
+        self.counters.input_bytes += bytes.len() as u64;
+        let (arrived_at, now) =
+            (self.arrival_clock.record_input(self.now), self.arrival_clock.adjust_time(self.now));
+        let is_first_in_line = !self.clients.has_scheduled();
+        let Some(connection) = self.clients.modify_connection(id) else { return };
+        let previous_read_at = std::mem::replace(&mut connection.description.last_read_at, self.now);
+        connection.description.last_input_at = self.monitor.estimate_arrival(previous_read_at, self.now);
+        if connection.barrier == Barrier::Closing {
+            return;
+        }
+        connection.pipelines.record_input(bytes.len(), self.now);
+        if is_first_in_line && connection.input.is_empty() {
+            let (consumed_bytes, stop) = self.execute_input(host, id, bytes);
+            let Some(connection) = self.clients.modify_connection(id) else { return };
+            connection.input.extend_from_slice(&bytes[consumed_bytes..]);
+            connection.has_backlog = stop == Stop::Blocked;
+            connection.has_short_input = false;
+            connection.input_ages.add_bytes(bytes.len() - consumed_bytes, arrived_at, now);
+            connection.input_ages.stalled_since = connection.has_backlog.then_some(now);
+        } else {
+            let reports_progress = connection.is_native
+                && !connection.has_backlog
+                && connection.input.len() % PROGRESS_REPORT_BYTES + bytes.len() >= PROGRESS_REPORT_BYTES;
+            connection.append_input(bytes);
+            connection.input_ages.add_bytes(bytes.len(), arrived_at, now);
+            connection.input_ages.stalled_since.get_or_insert(now);
+            connection.has_short_input =
+                !connection.has_backlog && connection.input.len() <= SHORT_INPUT_BYTES;
+            connection.has_backlog = true;
+            if reports_progress {
+                self.send_routes(id, []);
+            }
+            if is_first_in_line {
+                self.execute_buffered_input(host, id);
+            }
+        }
+        self.clients.schedule_connection(id);
+    }
+
+    /// Gives each woken request and each connection with a backlog its share, until the turn's budget ends.
+    pub(crate) fn run_scheduled_connections(&mut self, host: &mut dyn Host) {
+        self.resume_woken_share(host);
+        let start = self.turn;
+        while self.has_turn_budget()
+            && self.has_half_budget(start)
+            && let Some(id) = self.clients.pop_short_scheduled()
+        {
+            self.execute_buffered_input(host, id);
+            self.clients.schedule_connection(id);
+        }
+        while self.has_turn_budget()
+            && let Some(id) = self.clients.pop_scheduled()
+        {
+            self.execute_buffered_input(host, id);
+            self.clients.schedule_connection(id);
+        }
+        while self.waiting.has_woken() && self.has_turn_budget() {
+            self.resume_woken_request(host);
+        }
+    }
+
+    fn execute_buffered_input(&mut self, host: &mut dyn Host, id: ConnectionId) {
+        let Some(connection) = self.clients.modify_connection(id) else { return };
+        let (input, start) = (Arc::new(std::mem::take(&mut connection.input)), connection.input_offset);
+        connection.has_short_input = false;
+        // A client that does not read its replies causes the stall itself.
+        let now = self.arrival_clock.adjust_time(self.now);
+        if !connection.is_write_blocked && connection.unblocked_at <= connection.input_ages.stalled_since {
+            connection.input_ages.record_stall(now);
+        }
+        self.shared_input = (input.len() >= MIN_SHARED_INPUT_BYTES).then(|| SharedBuffer(input.clone()));
+        let (consumed_bytes, stop) = self.execute_input(host, id, &input[start..]);
+        self.shared_input = None;
+        let Some(connection) = self.clients.modify_connection(id) else { return };
+        connection.has_backlog = stop == Stop::Blocked;
+        connection.input_ages.remove_bytes(consumed_bytes);
+        if consumed_bytes > 0 || !connection.has_backlog {
+            connection.is_stalled = false;
+            connection.input_ages.stalled_since = connection.has_backlog.then_some(now);
+        }
+        connection.input_offset += consumed_bytes;
+        // Copying the rest only after half is consumed keeps the work linear, and frees a large buffer.
+        connection.input = match connection.input_offset * 2 >= input.len() {
+            true => input[std::mem::take(&mut connection.input_offset)..].to_vec(),
+            false => Arc::unwrap_or_clone(input),
+        };
+    }
+
+    /// Executes requests from the start of `input`, and returns the number of bytes consumed.
+    fn execute_input(&mut self, host: &mut dyn Host, id: ConnectionId, input: &[u8]) -> (usize, Stop) {
+        let (byte_count, stop) = self.execute_requests(host, id, input);
+        if self.clients.get_connection(id).is_some_and(|connection| connection.is_native) {
+            self.record_native_input(host, id, byte_count, stop == Stop::Blocked);
+        }
+        (byte_count, stop)
+    }
+
+    #[inline]
+    fn execute_requests(&mut self, host: &mut dyn Host, id: ConnectionId, input: &[u8]) -> (usize, Stop) {
+        let (max_request_count, max_reply_bytes) = match self.clients.has_scheduled() {
+            true => (REQUESTS_PER_ROUND, self.turn.reply_bytes + REPLY_BYTES_PER_ROUND),
+            false => (usize::MAX, usize::MAX),
+        };
+        let (mut offset, mut request_count, mut prefetched_offset) = (0, 0, 0);
+        let is_native = self.clients.get_connection(id).is_some_and(|connection| connection.is_native);
+        while offset < input.len() {
+            if offset >= prefetched_offset && self.has_turn_budget() {
+                prefetched_offset = offset + self.prefetch_requests(&input[offset..], is_native);
+            }
+            let (start, limits) = (self.now, self.clients.limits);
+            let has_budget = request_count < max_request_count
+                && self.turn.reply_bytes < max_reply_bytes
+                && self.has_turn_budget();
+            let connection = self.clients.modify_connection(id);
+            let Some(connection) =
+                connection.filter(|connection| has_budget && connection.can_execute(limits))
+            else {
+                return (offset, Stop::Blocked);
+            };
+            connection.barrier = Barrier::None;
+            self.monitor.input_arrived_at = connection.description.last_input_at;
+            let arrived_at = self.arrival_clock.record_input(self.now);
+            let now = self.arrival_clock.adjust_time(self.now);
+            let (age, buffered_at) = connection.input_ages.get_age_and_arrival(offset);
+            (self.input_age, self.input_arrived_at) =
+                (age.max(now - arrived_at), buffered_at.min(arrived_at));
+            let caller = Caller::new(id, connection);
+            let step = match connection.is_native {
+                true => {
+                    connection.pops.is_executing_input = true;
+                    self.execute_frame(host, caller, &input[offset..])
+                }
+                false => {
+                    let parsed = connection.parser.parse_request(&input[offset..]);
+                    self.execute_parsed_request(host, caller, parsed)
+                }
+            };
+            self.charge_turn(start);
+            match step {
+                Continue(length) => (offset, request_count) = (offset + length, request_count + 1),
+                Break(stop) => return (offset, stop),
+            }
+        }
+        (offset, Stop::NeedsInput)
+    }
+
+    #[inline]
+    fn execute_parsed_request(
+        &mut self,
+        host: &mut dyn Host,
+        caller: Caller,
+        parsed: Result<ParsedRequest<'_>, rushkv_resp::ProtocolError>,
+    ) -> Step {
+        let (length, result) = match parsed {
+            Ok(ParsedRequest::Incomplete) => return Break(Stop::NeedsInput),
+            Ok(ParsedRequest::Skipped { length }) => return Continue(length),
+            Ok(ParsedRequest::Oversized { length, error }) => (length, Err(error.into())),
+            Ok(ParsedRequest::Request { length, frame }) => {
+                let arguments = split_arguments(&frame);
+                let result = match resolve_command(&arguments) {
+                    Ok(command) if self.raise_barrier(caller, command) => return Break(Stop::Blocked),
+                    Ok(command) => self.execute_command(host, caller, command, &frame),
+                    Err(_) if rushkv_resp::is_http_line(&arguments) => {
+                        return self.fail_connection(host, caller.id, rushkv_resp::HTTP_ERROR);
+                    }
+                    Err(error) => Err(error),
+                };
+                (length, result)
+            }
+            Err(error) => return self.fail_connection(host, caller.id, &error.to_string()),
+        };
+        self.counters.commands += 1;
+        if let Err(error) = result {
+            if caller.is_queuing {
+                self.abort_transaction(caller.id);
+            }
+            self.send_error(host, Origin::new_ordered(caller.id), error);
+        }
+        Continue(length)
+    }
+
+    /// Returns whether `command` must stay in the input for now, and if so blocks the connection.
+    #[inline]
+    fn raise_barrier(&mut self, caller: Caller, command: Command<'_>) -> bool {
+        let barrier = if self.phase == Phase::AwaitingMap && needs_map(command) {
+            Barrier::FirstMap
+        } else if caller.has_unanswered_requests && needs_earlier_replies(command) {
+            Barrier::EarlierReplies
+        } else {
+            return false;
+        };
+        self.clients.modify_connection(caller.id).expect("the caller is connected").barrier = barrier;
+        true
+    }
+
+    #[inline]
+    fn execute_command(
+        &mut self,
+        host: &mut dyn Host,
+        caller: Caller,
+        command: Command<'_>,
+        frame: &[u8],
+    ) -> CommandResult {
+        self.check_command(caller.identity, command)?;
+        let slot = command.compute_slot()?;
+        if caller.is_queuing && !matches!(command.spec.name, "exec" | "discard" | "quit" | "reset") {
+            return self.queue_command(host, caller.id, command, frame);
+        }
+        if (slot.is_none() && command.get_script_command().is_none()) || !command.spec.is_executable() {
+            self.run_local_command(host, caller, command);
+            return Ok(());
+        }
+        let submission = Submission {
+            origin: Origin::new_ordered(caller.id),
+            operation: Operation::Command,
+            protocol: caller.protocol,
+            envelope: None,
+            watches: &[],
+            frames: frame,
+            commands: &[command],
+        };
+        self.submit_commands(host, slot, submission)
+    }
+
+    #[inline]
+    fn execute_frame(&mut self, host: &mut dyn Host, caller: Caller, input: &[u8]) -> Step {
+        let (frame, length) = match native::parse_client_frame(input) {
+            Ok(Some(parsed)) => parsed,
+            Ok(None) => return Break(Stop::NeedsInput),
+            Err(error) => return self.fail_connection(host, caller.id, &error.to_string()),
+        };
+        match frame {
+            ClientFrame::Call(call) if let Some(tag) = native::parse_abandonment(&call) => {
+                self.abandon_pop(caller.id, tag)
+            }
+            ClientFrame::Call(call) => {
+                self.counters.commands += 1;
+                let origin = Origin {
+                    destination: Destination::Tag(call.tag),
+                    read_mode: call.read_mode,
+                    ..Origin::new_ordered(caller.id)
+                };
+                let execute = |commands: &[Command<'_>]| {
+                    self.execute_call(host, caller.identity, origin, &call, commands)
+                };
+                if let Err(error) = visit_commands(call.commands, execute).flatten() {
+                    self.send_error(host, origin, error);
+                }
+            }
+            ClientFrame::Subscribe | ClientFrame::SubscribeMembers => {
+                self.clients.subscribers.insert(caller.id);
+                let connection = self.clients.modify_connection(caller.id).expect("the caller is connected");
+                connection.receives_members = frame == ClientFrame::SubscribeMembers;
+                if let Ok(partition_count) = self.get_partition_count() {
+                    self.send_routes(caller.id, PartitionId::iter_all(partition_count));
+                    self.publish_members([caller.id], PartitionId::iter_all(partition_count));
+                    self.now = host.read_clock();
+                }
+            }
+            ClientFrame::Ping => {
+                let wall_time = self.replicator.get_wall_time(self.now);
+                let connection = self.clients.modify_connection(caller.id).expect("the caller is connected");
+                native::write_pong(connection.output.get_unordered_buffer(), wall_time);
+            }
+        }
+        Continue(length)
+    }
+
+    #[inline]
+    fn execute_call(
+        &mut self,
+        host: &mut dyn Host,
+        identity: Identity,
+        origin: Origin,
+        call: &native::Call<'_>,
+        commands: &[Command<'_>],
+    ) -> CommandResult {
+        let operation = match (commands, call.batch) {
+            _ if call.is_transaction => Operation::Transaction(call.watch_version.unwrap_or(Version::MAX)),
+            (_, Some(batch)) => Operation::Batch(batch),
+            ([command], _) if command.spec.name == "rkv.partition" => {
+                return self.submit_partition_command(host, origin, call.envelope, command.arguments);
+            }
+            ([_], _) => Operation::Command,
+            _ => {
+                return Err(
+                    format!("ERR a call that is no transaction has {} commands", commands.len()).into()
+                );
+            }
+        };
+        if call.envelope.is_some() {
+            // An envelope is logged even around a read.
+            self.check_role(
+                identity,
+                crate::UserRole::ReadWrite,
+                commands.first().map_or("exec", |c| c.spec.name),
+            )?;
+        }
+        let slot = match operation {
+            Operation::Batch(_) => match self.validate_batch(identity, commands) {
+                // A refusal would leave the outcome of the permitted steps unknown if an earlier attempt is unanswered.
+                Err(_) if let prefix @ [_, ..] = self.find_permitted_prefix(identity, commands) => {
+                    let mut frames = Vec::new();
+                    prefix.iter().for_each(|command| encode_request(&mut frames, command.arguments));
+                    let call = native::Call { commands: &frames, ..*call };
+                    return visit_commands(&frames, |prefix| {
+                        self.execute_call(host, identity, origin, &call, prefix)
+                    })?;
+                }
+                result => Some(result?),
+            },
+            _ => self.validate_commands(identity, call.watches, commands)?,
+        };
+        let submission = Submission {
+            origin,
+            operation,
+            protocol: if call.is_resp3 { Protocol::Resp3 } else { Protocol::Resp2 },
+            envelope: call.envelope,
+            watches: call.watches.as_bytes(),
+            frames: call.commands,
+            commands,
+        };
+        self.submit_commands(host, slot, submission)
+    }
+
+    /// Returns the steps of a batch before the first one that `identity` may not run. It is empty if there is no such step.
+    #[cold]
+    fn find_permitted_prefix<'a, 'c>(
+        &self,
+        identity: Identity,
+        commands: &'a [Command<'c>],
+    ) -> &'a [Command<'c>] {
+        let (mut step_start, mut is_in_transaction) = (0, false);
+        for (index, &command) in commands.iter().enumerate() {
+            if !is_in_transaction {
+                step_start = index;
+            }
+            if is_transaction_delimiter(&command) {
+                is_in_transaction = !is_in_transaction;
+            } else if self.check_command(identity, command).is_err() {
+                return &commands[..step_start];
+            }
+        }
+        &[]
+    }
+
+    /// Reports input that cannot be framed, and closes the connection after its earlier replies.
+    #[cold]
+    fn fail_connection(&mut self, host: &mut dyn Host, id: ConnectionId, reason: &str) -> Step {
+        host.count_event("server_protocol_error");
+        let connection = self.clients.modify_connection(id).expect("the caller is connected");
+        tracing::debug!(client = connection.description.address, reason, "closing a client connection");
+        connection.barrier = Barrier::Closing;
+        if !connection.is_native {
+            self.send_error(host, Origin::new_ordered(id), format!("ERR {reason}"));
+        }
+        Break(Stop::NeedsInput)
+    }
+}
+
+/// The state of a connection at the start of one request.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Caller {
+    pub id: ConnectionId,
+    pub identity: Identity,
+    pub protocol: Protocol,
+    /// Whether the connection is between MULTI and EXEC.
+    pub is_queuing: bool,
+    pub has_unanswered_requests: bool,
+}
+
+impl Caller {
+    #[inline]
+    fn new(id: ConnectionId, connection: &Connection) -> Self {
+        Self {
+            id,
+            identity: connection.identity,
+            protocol: connection.protocol,
+            is_queuing: connection.transaction.as_ref().is_some_and(|transaction| transaction.is_queuing()),
+            has_unanswered_requests: connection.output.get_reservation_count() > 0,
+        }
+    }
+}

@@ -1,0 +1,84 @@
+//! The checks of a connection's identity against commands and keys.
+
+use rushkv_commands::Command;
+use rushkv_types::driver::ConnectionId;
+
+use crate::frontend::connection::Identity;
+use crate::frontend::local::CommandResult;
+use crate::{DEFAULT_USER_NAME, Server, User, UserRole};
+
+impl Server {
+    /// Returns the identity of a new connection.
+    pub(crate) fn get_initial_identity(&self) -> Identity {
+        if self.settings.users.is_empty() { Identity::Unrestricted } else { Identity::Unauthenticated }
+    }
+
+    /// Returns the identity of the connection `id`. A closed connection is unauthenticated.
+    pub(crate) fn get_identity(&self, id: ConnectionId) -> Identity {
+        self.clients.get_connection(id).map(|connection| connection.identity).unwrap_or_default()
+    }
+
+    pub(crate) fn get_user_name(&self, identity: Identity) -> &str {
+        match identity {
+            Identity::Unauthenticated => "",
+            Identity::Unrestricted => DEFAULT_USER_NAME,
+            Identity::User(index) => &self.settings.users[index].name,
+        }
+    }
+
+    /// Returns the user whose restrictions apply, or `None` if there are no restrictions.
+    #[inline]
+    fn get_user(&self, identity: Identity) -> CommandResult<Option<&User>> {
+        match identity {
+            Identity::Unauthenticated => Err("NOAUTH Authentication required.".into()),
+            Identity::Unrestricted => Ok(None),
+            Identity::User(index) => Ok(Some(&self.settings.users[index])),
+        }
+    }
+
+    /// Returns an error that names `command_name` unless `identity` has at least `role`. A user with key
+    /// prefixes is never an admin, because admin commands reveal or change all keys.
+    pub(crate) fn check_role(&self, identity: Identity, role: UserRole, command_name: &str) -> CommandResult {
+        match self.get_user(identity)? {
+            Some(user) if user.role < role || (role == UserRole::Admin && !user.key_prefixes.is_empty()) => {
+                Err(format!(
+                    "NOPERM User {} has no permissions to run the '{command_name}' command",
+                    user.name
+                )
+                .into())
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Returns an error unless `identity` may access `key`.
+    #[inline]
+    pub(crate) fn check_key(&self, identity: Identity, key: &[u8]) -> CommandResult {
+        match self.get_user(identity)? {
+            Some(user) if !user.can_access_key(key) => Err("NOPERM No permissions to access a key".into()),
+            _ => Ok(()),
+        }
+    }
+
+    /// Returns whether the user of the connection `id` has key prefixes.
+    pub(crate) fn has_key_prefixes(&self, id: ConnectionId) -> bool {
+        matches!(self.get_user(self.get_identity(id)), Ok(Some(user)) if !user.key_prefixes.is_empty())
+    }
+
+    /// Returns an error unless `identity` may run `command` on all of its keys.
+    #[inline]
+    pub(crate) fn check_command(&self, identity: Identity, command: Command<'_>) -> CommandResult {
+        if identity == Identity::Unrestricted
+            || matches!(command.spec.name, "auth" | "hello" | "quit" | "reset" | "rkv.cluster")
+        {
+            return Ok(());
+        }
+        let role = match command.spec {
+            spec if spec.is_admin() => UserRole::Admin,
+            spec if spec.is_write() => UserRole::ReadWrite,
+            _ => UserRole::ReadOnly,
+        };
+        self.check_role(identity, role, command.spec.name)?;
+        command.get_keys().iter().try_for_each(|key| self.check_key(identity, key))
+    }
+}

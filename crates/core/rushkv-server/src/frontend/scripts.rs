@@ -1,0 +1,59 @@
+//! What scripts need from the server: `SCRIPT`, the caller's key prefixes, and a partition.
+
+use rushkv_commands::{Command, RequestBody, ScriptAccess, ScriptEngine};
+use rushkv_types::driver::ConnectionId;
+use rushkv_types::{PartitionId, Slot, get_slot_range};
+
+use crate::frontend::clients::Clients;
+use crate::frontend::connection::Identity;
+use crate::frontend::local::{CommandResult, Invocation};
+use crate::{Server, User, UserRole};
+
+pub(crate) fn run_script(server: &mut Server, call: &mut Invocation<'_>) -> CommandResult {
+    // The cache is shared by all users.
+    if matches!(&*call.get_subcommand(), "flush" | "show") {
+        server.check_role(
+            call.caller.identity,
+            UserRole::Admin,
+            &format!("script|{}", call.get_subcommand()),
+        )?;
+    }
+    server.scripts.execute_script_command(call.arguments, &mut call.writer)
+}
+
+#[inline]
+fn has_script(commands: &[Command<'_>]) -> bool {
+    commands.iter().any(|command| command.get_script_command().is_some())
+}
+
+/// Returns what the scripts in `body`, a request of `connection`, may use. Returns `None` if it has none.
+#[inline]
+pub(crate) fn get_script_access<'a>(
+    engine: &'a ScriptEngine,
+    (users, clients): (&'a [User], &Clients),
+    connection: ConnectionId,
+    body: RequestBody<'_>,
+) -> Option<ScriptAccess<'a>> {
+    if !has_script(body.get_commands()) {
+        return None;
+    }
+    let key_prefixes = match clients.get_connection(connection)?.identity {
+        Identity::Unauthenticated => return None,
+        Identity::Unrestricted => &[][..],
+        Identity::User(index) => &users[index].key_prefixes,
+    };
+    Some(ScriptAccess { engine, key_prefixes })
+}
+
+impl Server {
+    /// Returns a slot of this server if `commands`, which have no keys, run a script. Such a script uses no data,
+    /// but only a partition can move it from the event loop to a job.
+    pub(crate) fn choose_script_slot(&self, commands: &[Command<'_>]) -> Option<Slot> {
+        has_script(commands).then(|| {
+            let partition_count = self.replicator.get_map().get_partition_count();
+            self.iter_led_partitions(PartitionId::FIRST)
+                .next()
+                .map_or(0, |partition| get_slot_range(partition, partition_count).start)
+        })
+    }
+}

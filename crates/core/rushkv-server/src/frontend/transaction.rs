@@ -1,0 +1,245 @@
+//! MULTI, EXEC, DISCARD, WATCH and UNWATCH.
+//!
+//! Commands are validated and stored until EXEC submits them as one request. WATCH reads the versions of
+//! its keys, and EXEC carries them as conditions, so no write has to look for connections that watch it.
+
+use std::ops::ControlFlow::{self, Break, Continue};
+
+use rushkv_commands::Command;
+use rushkv_replication::TransactionToken;
+use rushkv_resp::limits::{MAX_REQUEST_BYTES, check_limit};
+use rushkv_resp::native::Watches;
+use rushkv_resp::{Reply, ReplyWriter, encode_request};
+use rushkv_types::driver::{ConnectionId, Host};
+use rushkv_types::{Duration, PartitionId, Version, compute_slot, get_partition};
+
+use crate::Server;
+use crate::executor::execution::Submission;
+use crate::executor::request::{Destination, Operation, Origin, RequestHeader, WatchRole, visit_commands};
+use crate::executor::tasks::TaskKind;
+use crate::executor::waiting::Wait;
+use crate::frontend::local::{CommandResult, Invocation};
+
+/// The time in which all servers learn that this one has become a primary. A library that loads a slot map without this
+/// server closes its connection, and continues the transaction on another one.
+const MAP_PROPAGATION_DELAY: Duration = Duration::from_millis(100);
+
+/// The watches and the queued commands of one connection.
+#[derive(Default)]
+pub(crate) struct Transaction {
+    /// The encoding of [`Watches`].
+    watches: Vec<u8>,
+    /// The partition's committed version at the first WATCH.
+    partition_version: Option<Version>,
+    /// The partition of the first WATCH, until a command for it has been refused.
+    guarded_partition: Option<PartitionId>,
+    /// Present from the first WATCH on.
+    token: Option<TransactionToken>,
+    /// The queued commands, present after MULTI.
+    frames: Option<Vec<u8>>,
+    /// Whether a command was refused after MULTI.
+    is_aborted: bool,
+}
+
+impl Transaction {
+    #[inline]
+    pub(crate) fn is_queuing(&self) -> bool {
+        self.frames.is_some()
+    }
+
+    pub(crate) fn has_watches(&self) -> bool {
+        !self.watches.is_empty()
+    }
+
+    pub(crate) fn get_memory_bytes(&self) -> usize {
+        self.watches.capacity() + self.frames.as_ref().map_or(0, Vec::capacity)
+    }
+
+    /// Adds a watch for each of `keys`, at the version in the corresponding element of `versions`.
+    pub(crate) fn add_watches(&mut self, keys: &[Vec<u8>], versions: &[Reply<'_>]) {
+        for (key, version) in keys.iter().zip(versions) {
+            // A reply that is no version makes the watch fail at EXEC.
+            Watches::append_watch(
+                &mut self.watches,
+                key,
+                version.as_integer().map_or(Version::MAX, |v| Version(v as u64)),
+            );
+        }
+    }
+}
+
+impl Server {
+    /// Appends a command to the transaction of the connection `id`, which is after MULTI.
+    pub(crate) fn queue_command(
+        &mut self,
+        host: &mut dyn Host,
+        id: ConnectionId,
+        command: Command<'_>,
+        frame: &[u8],
+    ) -> CommandResult {
+        if !command.spec.is_executable() {
+            return Err("ERR Command not allowed inside a transaction".into());
+        }
+        let transaction = self.get_transaction(id);
+        let frames = transaction.frames.as_mut().expect("the connection is after MULTI");
+        if !transaction.is_aborted {
+            check_limit("transaction", frames.len() + frame.len(), MAX_REQUEST_BYTES)?;
+            frames.extend_from_slice(frame);
+        }
+        self.send_reply(host, Origin::new_ordered(id), Version::NONE, b"+QUEUED\r\n");
+        self.now = host.read_clock();
+        Ok(())
+    }
+
+    /// Returns the value of [`Origin::watch_role`] for a new request in `partition`.
+    #[inline]
+    pub(crate) fn choose_watch_role(&self, submission: &Submission<'_>, partition: PartitionId) -> WatchRole {
+        let Submission { origin, operation, .. } = *submission;
+        if matches!(origin.destination, Destination::Tag(_))
+            || !matches!(operation, Operation::Command | Operation::Transaction(_))
+        {
+            return WatchRole::None;
+        }
+        let connection = self.clients.get_connection(origin.connection);
+        match connection.and_then(|connection| connection.transaction.as_ref()) {
+            _ if !submission.watches.is_empty() => WatchRole::Exec(submission.protocol),
+            Some(transaction)
+                if !transaction.watches.is_empty() && transaction.guarded_partition == Some(partition) =>
+            {
+                WatchRole::Command
+            }
+            _ => WatchRole::None,
+        }
+    }
+
+    /// Decides whether the request of `header` may run, if it is the first WATCH of a transaction. That waits while the
+    /// client's library may be about to leave the connection. Returns the reason to wait, or `None` after a refusal.
+    #[inline]
+    pub(crate) fn admit_watch(
+        &mut self,
+        host: &mut dyn Host,
+        header: &RequestHeader,
+    ) -> ControlFlow<Option<Wait>> {
+        let RequestHeader { origin, operation, partition, received_at, .. } = *header;
+        if origin.destination != Destination::Task || !matches!(operation, Operation::Transaction(_)) {
+            return Continue(());
+        }
+        let listed_at = self.first_promoted_at + MAP_PROPAGATION_DELAY;
+        let connection = self.clients.get_connection(origin.connection).expect("a task has a connection");
+        if received_at < listed_at && connection.has_input_ended && !connection.has_backlog {
+            self.refuse_request(host, origin, partition, "was not ready before the input ended");
+            return Break(None);
+        }
+        let token = self.replicator.begin_transaction(partition).filter(|_| self.now >= listed_at);
+        let transaction = self.get_transaction(origin.connection);
+        if transaction.watches.is_empty() {
+            transaction.token = token;
+        }
+        if transaction.token.is_some() { Continue(()) } else { Break(Some(Wait::Route(partition))) }
+    }
+
+    /// Refuses a request that has had no effect, if it has a [`WatchRole`]. Returns whether it has. `reason` completes
+    /// "partition 7 ...".
+    pub(crate) fn refuse_watched_request(
+        &mut self,
+        host: &mut dyn Host,
+        origin: Origin,
+        partition: PartitionId,
+        reason: &str,
+    ) -> bool {
+        match origin.watch_role {
+            WatchRole::Exec(protocol) if !self.is_late(host, origin) => {
+                let mut reply = Vec::new();
+                ReplyWriter::new(&mut reply, protocol).write_null_array();
+                self.send_reply(host, origin, Version::NONE, &reply);
+            }
+            WatchRole::Command => {
+                // The next command gets the redirect, so a connection whose watches never end still follows the primary.
+                let connection = self.clients.modify_connection(origin.connection);
+                if let Some(transaction) = connection.and_then(|connection| connection.transaction.as_mut()) {
+                    transaction.guarded_partition = None;
+                }
+                let message = format!(
+                    "TIMEDOUT partition {partition} {reason}; the request was not applied. Repeat the transaction from WATCH"
+                );
+                self.send_error(host, origin, message);
+            }
+            _ => return false,
+        }
+        true
+    }
+
+    /// Makes the next EXEC of the connection `id` fail, and frees the queued commands.
+    pub(crate) fn abort_transaction(&mut self, id: ConnectionId) {
+        *self.get_transaction(id) =
+            Transaction { frames: Some(Vec::new()), is_aborted: true, ..Transaction::default() };
+    }
+
+    fn get_transaction(&mut self, id: ConnectionId) -> &mut Transaction {
+        self.clients
+            .modify_connection(id)
+            .expect("the caller is connected")
+            .transaction
+            .get_or_insert_default()
+    }
+}
+
+pub(crate) fn run_multi(server: &mut Server, call: &mut Invocation<'_>) -> CommandResult {
+    server.get_transaction(call.connection).frames = Some(Vec::new());
+    call.writer.write_ok();
+    Ok(())
+}
+
+pub(crate) fn run_discard(server: &mut Server, call: &mut Invocation<'_>) -> CommandResult {
+    if !call.caller.is_queuing {
+        return Err("ERR DISCARD without MULTI".into());
+    }
+    run_unwatch(server, call)
+}
+
+pub(crate) fn run_unwatch(server: &mut Server, call: &mut Invocation<'_>) -> CommandResult {
+    server.get_caller(call).transaction = None;
+    call.writer.write_ok();
+    Ok(())
+}
+
+pub(crate) fn run_exec(server: &mut Server, call: &mut Invocation<'_>) -> CommandResult {
+    let transaction = server.get_caller(call).transaction.take_if(|transaction| transaction.is_queuing());
+    let transaction = *transaction.ok_or("ERR EXEC without MULTI")?;
+    if transaction.is_aborted {
+        return Err("EXECABORT Transaction discarded because of previous errors.".into());
+    }
+    let frames = transaction.frames.as_deref().unwrap_or_default();
+    let watches = Watches::parse_watches(&transaction.watches).expect("the server encoded the watches");
+    visit_commands(frames, |commands| {
+        let slot = server.validate_commands(call.caller.identity, watches, commands)?;
+        let operation = Operation::Transaction(transaction.partition_version.unwrap_or(Version::MAX));
+        let submission = Submission::new(Origin::new_ordered(call.connection), operation, frames, commands);
+        let submission =
+            Submission { protocol: call.caller.protocol, watches: watches.as_bytes(), ..submission };
+        server.submit_commands(call.host, slot, submission)
+    })?
+}
+
+pub(crate) fn run_watch(server: &mut Server, call: &mut Invocation<'_>) -> CommandResult {
+    let keys = &call.arguments[1..];
+    let mut frames = Vec::new();
+    keys.iter().for_each(|key| encode_request(&mut frames, &[b"RKV.VERSION", *key, b"WATCH"]));
+    let slot = compute_slot(keys[0]);
+    let partition = get_partition(slot, server.get_partition_count()?);
+    let commit_version =
+        server.replicator.inspect_replica(partition).map_or(Version::NONE, |status| status.commit_version);
+    let transaction = server.get_transaction(call.connection);
+    check_limit("watch list", transaction.watches.len() + frames.len(), MAX_REQUEST_BYTES)?;
+    if transaction.watches.is_empty() {
+        transaction.partition_version = Some(commit_version);
+        transaction.guarded_partition = Some(partition);
+    }
+    server.announce_watch(call.host, call.connection, partition, slot);
+    visit_commands(&frames, |commands| {
+        let origin = server
+            .begin_task(call.connection, TaskKind::Watch(keys.iter().map(|key| key.to_vec()).collect()));
+        let submission = Submission::new(origin, Operation::Transaction(Version::MAX), &frames, commands);
+        server.submit_commands(call.host, Some(slot), submission)
+    })?
+}

@@ -1,0 +1,604 @@
+//! The server's state, and the order of work within a turn.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use rushkv_commands::{ScriptEngine, SharedBuffer};
+use rushkv_replication::{CommittedEntries, EntryRange, Notification, Replicator};
+use rushkv_store::{PayloadSource, Store, StoreEvent, UnappliedEntries, apply_payloads};
+use rushkv_types::driver::{Event, Host, JobOutput, Node};
+use rushkv_types::frame::{FrameKind, split_frame};
+use rushkv_types::storage::{Storage, StorageResult};
+use rushkv_types::{Duration, Instant, PartitionId, Random, TurnShare};
+
+use crate::admin::exports::{ExportCompletion, Exports};
+use crate::admin::hot_keys::HotKeySampler;
+use crate::admin::monitoring::Monitor;
+use crate::admin::slow_log::SlowLog;
+use crate::compat::forwarded_scans::ForwardedScans;
+use crate::compat::late_writes::ArrivalClock;
+use crate::compat::recent_primaries::{PrimariesWritten, RecentPrimaries};
+use crate::compat::scan_coverage::ScanCoverage;
+use crate::compat::scan_cursors::ScanCursors;
+use crate::compat::watch_notices::WatchNotices;
+use crate::executor::commits::UncommittedReplies;
+use crate::executor::request::Origin;
+use crate::executor::waiting::{Wait, WaitingRequests};
+use crate::frontend::clients::Clients;
+use crate::frontend::departures::Departures;
+use crate::frontend::local::CommandResult;
+use crate::frontend::topology::Topology;
+use crate::{HashMap, ServerCounters, ServerSettings, ServerStatistics, create_hash_map};
+
+/// The resolution of request timeouts. No sweep is scheduled while no request waits.
+const SWEEP_INTERVAL: Duration = Duration::from_millis(50);
+/// The size of the replies of reads after which a turn yields. Writing them costs more than executing the reads.
+const REPLY_BYTES_PER_TURN: usize = 1 << 20;
+pub(crate) const NO_MAP_REASON: &str =
+    "the cluster is not initialized, or this server has not reached a manager";
+
+/// The phase of the server's life.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Phase {
+    /// Commands that need the map wait for it, for at most `hold_timeout` after the first turn.
+    AwaitingMap,
+    Running,
+    /// The server passes its primaries on, until the given time at the latest.
+    HandingOver(Instant),
+    /// The server answers with redirects until the given time.
+    Lingering(Instant),
+    /// Like `Lingering`, but a RESP pipeline is unfinished, which delays the exit by at most `hold_timeout`.
+    FinishingPipelines(Instant),
+    Stopped,
+}
+
+/// The client work done in the current turn.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct TurnUsage {
+    started_at: Option<Instant>,
+    request_count: usize,
+    duration: Duration,
+    pub reply_bytes: usize,
+    /// The part of `request_count` and `duration` that woken requests have used.
+    woken_count: usize,
+    woken_duration: Duration,
+}
+
+/// The state machine of one storage server. See the [crate documentation](crate).
+pub struct Server {
+    pub(crate) settings: ServerSettings,
+    pub(crate) replicator: Replicator,
+    pub(crate) store: Store,
+    pub(crate) clients: Clients,
+    pub(crate) waiting: WaitingRequests,
+    /// For each partition whose long requests yield to short ones, the time at which it became free.
+    pub(crate) long_queue_idle_times: BTreeMap<PartitionId, Instant>,
+    pub(crate) uncommitted: UncommittedReplies,
+    pub(crate) topology: Topology,
+    pub(crate) scan_coverage: ScanCoverage,
+    pub(crate) scan_cursors: ScanCursors,
+    pub(crate) recent_primaries: RecentPrimaries,
+    pub(crate) forwarded_scans: ForwardedScans,
+    pub(crate) watch_notices: WatchNotices,
+    pub(crate) departures: Departures,
+    /// The partitions between [`Notification::Promoted`] and [`Notification::Demoted`].
+    pub(crate) promoted_partitions: BTreeSet<PartitionId>,
+    /// The latest time at which `promoted_partitions` stopped being empty.
+    pub(crate) first_promoted_at: Instant,
+    pub(crate) admin_requests: HashMap<u64, Origin>,
+    pub(crate) verifications: BTreeMap<PartitionId, Vec<Origin>>,
+    pub(crate) exports: Exports,
+    pub(crate) hot_keys: HotKeySampler,
+    pub(crate) slow_log: SlowLog,
+    pub(crate) monitor: Monitor,
+    pub(crate) scripts: ScriptEngine,
+    pub(crate) counters: ServerCounters,
+    /// The reply of the request that is executing.
+    pub(crate) reply_buffer: Vec<u8>,
+    /// The input that is executing, if it is large.
+    pub(crate) shared_input: Option<SharedBuffer>,
+    /// The latest clock reading.
+    pub(crate) now: Instant,
+    pub(crate) arrival_clock: ArrivalClock,
+    /// The estimated age of the request that is being parsed.
+    pub(crate) input_age: Duration,
+    /// The adjusted time of its estimated arrival.
+    pub(crate) input_arrived_at: Instant,
+    pub(crate) started_at: Option<Instant>,
+    pub(crate) phase: Phase,
+    pub(crate) turn: TurnUsage,
+    turn_share: TurnShare,
+    next_sweep: Instant,
+}
+
+impl Server {
+    /// Recovers the server from `storage`. `seed` must differ between runs, and is the only randomness.
+    pub fn open(settings: ServerSettings, storage: Storage<'_>, seed: u64) -> StorageResult<Self> {
+        assert!(settings.max_requests_per_turn > 0, "max_requests_per_turn must be positive");
+        assert!(settings.max_waiting_requests > 0, "max_waiting_requests must be positive");
+        let mut random = Random::new(seed);
+        let replicator =
+            Replicator::open(settings.replication.clone(), apply_payloads, storage, random.draw_u64())?;
+        let recent_primaries = RecentPrimaries::read_from(storage.disk)?;
+        let inherited_partitions =
+            replicator.iter_partitions().chain(recent_primaries.partitions.iter().copied());
+        Ok(Self {
+            scan_coverage: ScanCoverage::new(inherited_partitions),
+            recent_primaries,
+            replicator,
+            store: Store::new(settings.store.clone(), random.draw_u64()),
+            clients: Clients::new(&settings, random.draw_u64()),
+            waiting: WaitingRequests::new(random.draw_u64()),
+            long_queue_idle_times: BTreeMap::new(),
+            uncommitted: UncommittedReplies::new(random.draw_u64()),
+            topology: Topology::new(settings.replica_port_offset),
+            departures: Departures::default(),
+            promoted_partitions: BTreeSet::new(),
+            first_promoted_at: Instant::ZERO,
+            admin_requests: create_hash_map(random.draw_u64()),
+            verifications: BTreeMap::new(),
+            exports: Exports::default(),
+            hot_keys: HotKeySampler::new(random.fork_stream()),
+            forwarded_scans: ForwardedScans::new(random.fork_stream()),
+            scan_cursors: ScanCursors::new(random.fork_stream()),
+            watch_notices: WatchNotices::new(random.fork_stream()),
+            slow_log: SlowLog::default(),
+            monitor: Monitor::default(),
+            scripts: ScriptEngine::default(),
+            counters: ServerCounters::default(),
+            reply_buffer: Vec::new(),
+            shared_input: None,
+            now: Instant::ZERO,
+            arrival_clock: ArrivalClock::default(),
+            input_age: Duration::ZERO,
+            input_arrived_at: Instant::ZERO,
+            started_at: None,
+            phase: Phase::AwaitingMap,
+            turn: TurnUsage::default(),
+            turn_share: TurnShare::default(),
+            next_sweep: Instant::ZERO,
+            settings,
+        })
+    }
+
+    /// Returns the replication state, for monitoring and for invariant checks.
+    pub fn get_replicator(&self) -> &Replicator {
+        &self.replicator
+    }
+
+    /// Returns whether any request has arrived and not executed yet.
+    pub fn has_waiting_request(&self) -> bool {
+        self.waiting.get_request_count() > 0
+    }
+
+    /// Returns whether the server has joined an initialized cluster and is not stopping.
+    pub fn is_ready(&self) -> bool {
+        let map = self.replicator.get_map();
+        self.phase == Phase::Running
+            && !map.partitions.is_empty()
+            && map.is_current(self.replicator.get_member())
+    }
+
+    /// Returns the counters and gauges. The cost is linear in the number of replicas.
+    pub fn get_statistics(&self) -> ServerStatistics {
+        let store = self.store.get_statistics();
+        ServerStatistics {
+            counters: self.counters,
+            store,
+            output_bytes: self.clients.output_bytes,
+            connection_count: self.clients.get_connection_count(),
+            client_buffer_bytes: self.clients.memory_bytes,
+            parked_request_count: self.waiting.get_request_count(),
+            primary_count: self.promoted_partitions.len(),
+            replica_count: self.replicator.iter_partitions().count(),
+            key_count: store.key_count,
+            map_revision: self.replicator.get_map().revision,
+        }
+    }
+
+    /// Returns the number of partitions, or the error for clients if there is no map.
+    #[inline]
+    pub(crate) fn get_partition_count(&self) -> CommandResult<u32> {
+        match self.replicator.get_map().partitions.len() {
+            0 => Err(format!("CLUSTERDOWN {NO_MAP_REASON}").into()),
+            partition_count => Ok(partition_count as u32),
+        }
+    }
+
+    /// Iterates over the partitions from `first_partition` on whose primary in the map is this store.
+    pub(crate) fn iter_led_partitions(
+        &self,
+        first_partition: PartitionId,
+    ) -> impl Iterator<Item = PartitionId> {
+        let partitions =
+            (first_partition.0..self.replicator.get_map().get_partition_count()).map(PartitionId);
+        partitions.filter(|&partition| self.is_map_primary(partition))
+    }
+
+    /// Returns whether the map names this store as the primary of `partition`.
+    pub(crate) fn is_map_primary(&self, partition: PartitionId) -> bool {
+        self.replicator.get_map().partitions[partition].primary.store == self.replicator.get_member().store
+    }
+
+    /// Returns whether this turn may execute another request.
+    #[inline]
+    pub(crate) fn has_turn_budget(&self) -> bool {
+        self.is_within_budget(self.turn.request_count, self.turn.duration, self.turn.reply_bytes)
+    }
+
+    /// Returns whether the work since the usage was `start` has taken less than half of the turn's budget.
+    #[inline]
+    pub(crate) fn has_half_budget(&self, start: TurnUsage) -> bool {
+        self.is_within_budget(
+            (self.turn.request_count - start.request_count) * 2,
+            (self.turn.duration - start.duration) * 2,
+            (self.turn.reply_bytes - start.reply_bytes) * 2,
+        )
+    }
+
+    #[inline]
+    fn is_within_budget(&self, request_count: usize, duration: Duration, reply_bytes: usize) -> bool {
+        let (settings, factor) = (&self.settings, self.turn_share.get_factor());
+        request_count < settings.max_requests_per_turn * factor as usize
+            && reply_bytes < REPLY_BYTES_PER_TURN * factor as usize
+            && duration.as_nanos() <= settings.max_turn_duration.as_nanos() * u128::from(factor)
+    }
+
+    /// Retries woken requests until they have used half of the turn's budget. After an outage they can be seconds of
+    /// work, which must neither stop new input nor wait for it.
+    #[inline]
+    pub(crate) fn resume_woken_share(&mut self, host: &mut dyn Host) {
+        while self.waiting.has_woken()
+            && self.is_within_budget(self.turn.woken_count * 2, self.turn.woken_duration * 2, 0)
+        {
+            let start = self.now;
+            self.resume_woken_request(host);
+            self.turn.woken_count += 1;
+            self.turn.woken_duration += self.now - start;
+        }
+    }
+
+    /// Charges one request that ran from `start` to the latest clock reading.
+    #[inline]
+    pub(crate) fn charge_turn(&mut self, start: Instant) {
+        self.turn.request_count += 1;
+        self.turn.duration += self.now - start;
+    }
+
+    /// Processes everything that the replicator and the store report. Returns whether there was anything.
+    fn process_notifications(&mut self, host: &mut dyn Host) -> bool {
+        let mut has_processed = false;
+        let mut prefetched_count = 0;
+        loop {
+            if prefetched_count == 0 && self.replicator.iter_notifications().len() > 0 {
+                prefetched_count = self.prefetch_commits();
+            }
+            if let Some(notification) = self.replicator.poll_notification() {
+                prefetched_count -= 1;
+                self.handle_notification(host, notification);
+            } else if let Some(event) = self.store.poll_event() {
+                self.handle_store_event(host, event);
+            } else {
+                return has_processed;
+            }
+            has_processed = true;
+        }
+    }
+
+    fn handle_notification(&mut self, host: &mut dyn Host, notification: Notification) {
+        match notification {
+            Notification::Committed { partition, version } => {
+                self.store.commit_version(partition, version);
+                self.release_committed_replies(host, partition, version);
+            }
+            Notification::Persisted { partition, version } => {
+                self.store.mark_persisted(partition, version);
+                self.waiting.wake_partition(partition);
+            }
+            Notification::Promoted(entries @ CommittedEntries { partition, .. }) => {
+                self.store.promote_partition(host, partition, create_unapplied_entries(entries));
+                if self.promoted_partitions.is_empty() {
+                    self.first_promoted_at = self.now;
+                }
+                self.promoted_partitions.insert(partition);
+                self.monitor.reconfigurations.record_promotion(partition, self.now);
+                self.waiting.wake_partition(partition);
+            }
+            Notification::SuccessorChosen(partition) => {
+                self.replicator.send_succession_hint(partition, &self.store.list_cached_keys(partition));
+            }
+            Notification::PromotionExpected { partition, hint } => self.store.load_keys(partition, hint),
+            Notification::BackupOpened(entries @ CommittedEntries { partition, .. }) => {
+                self.store.open_backup(host, partition, create_unapplied_entries(entries));
+                self.waiting.wake_partition(partition);
+            }
+            Notification::BackupCommitted { partition, version, payload } => {
+                self.store.commit_backup_entry(partition, version, payload)
+            }
+            Notification::ClockStopped(stop) => self.arrival_clock.record_stop(stop, self.now),
+            Notification::ManagerClockRead => self.waiting.wake_queue(Wait::ManagerClock),
+            Notification::BackupClosed(partition) => {
+                self.store.demote_partition(partition);
+                self.waiting.wake_partition(partition);
+            }
+            Notification::Demoted(partition) => {
+                self.departures.partitions.insert(partition);
+                self.store.demote_partition(partition);
+                self.promoted_partitions.remove(&partition);
+                self.orphan_uncommitted_replies(host, partition);
+                self.waiting.wake_whole_queue(Wait::LongQueue(partition));
+                self.waiting.wake_whole_queue(Wait::Clocks);
+                self.wake_blocked_partition(partition);
+                self.waiting.wake_partition(partition);
+            }
+            Notification::RouteChanged(partition) => {
+                self.waiting.wake_partition(partition);
+                self.delete_expired_keys(partition);
+            }
+            Notification::MapChanged { partitions, .. } => {
+                self.monitor.reconfigurations.record_map(&self.replicator, &partitions, self.now);
+                partitions.iter().for_each(|&partition| self.waiting.wake_partition(partition));
+                self.publish_routes();
+                self.save_recent_primaries(host);
+                if !partitions.is_empty() {
+                    self.publish_members(self.clients.subscribers.clone(), partitions.iter().copied());
+                }
+            }
+            Notification::AdminReply { request_id, body } => {
+                self.finish_admin_request(host, request_id, body)
+            }
+            Notification::Verified { partition, verification } => {
+                self.finish_verification(host, partition, verification);
+            }
+        }
+    }
+
+    fn handle_store_event(&mut self, host: &mut dyn Host, event: StoreEvent) {
+        match event {
+            StoreEvent::Ready(ticket) => {
+                // Under overload, the oldest request gets the memory just before its timeout, and no job would finish.
+                if self.store.has_overdraft_grant(ticket) {
+                    self.waiting.record_progress(ticket, self.now);
+                }
+                self.resume_loaded_request(host, ticket)
+            }
+            StoreEvent::KeysScanned(ticket, page) => self.finish_key_scan(host, ticket, page),
+            StoreEvent::KeysExpired(partition) => self.delete_expired_keys(partition),
+            StoreEvent::KeysLoaded(partition) => self.replicator.confirm_preparation(partition),
+            StoreEvent::Failed(error) => self.replicator.fail_store(error),
+        }
+    }
+
+    fn handle_job(&mut self, host: &mut dyn Host, output: JobOutput) {
+        let foreign_output = self.replicator.handle_job(host, output);
+        let foreign_output = foreign_output.and_then(|output| self.store.handle_job(host, output));
+        match foreign_output.map(|output| output.downcast::<PrimariesWritten>()) {
+            Some(Ok(result)) => self.handle_primaries_written(host, *result),
+            Some(Err(output)) => {
+                let completion =
+                    output.downcast::<ExportCompletion>().expect("every job output has an owner");
+                self.handle_export_completion(host, *completion);
+            }
+            None => {}
+        }
+    }
+
+    fn begin_shutdown(&mut self) {
+        if matches!(self.phase, Phase::AwaitingMap | Phase::Running) {
+            tracing::info!(primary_count = self.promoted_partitions.len(), "handing over before stopping");
+            self.replicator.begin_shutdown();
+            self.clients.release_map_waiters();
+            self.phase = Phase::HandingOver(self.now + self.settings.handover_timeout);
+        }
+    }
+
+    /// Moves to the next phase if the current one is over, and returns the time at which that one ends.
+    fn advance_phase(&mut self, host: &mut dyn Host) -> Instant {
+        let map_deadline = *self.started_at.get_or_insert(self.now) + self.settings.hold_timeout;
+        match self.phase {
+            Phase::AwaitingMap if self.now < map_deadline && self.get_partition_count().is_err() => {
+                return map_deadline;
+            }
+            Phase::AwaitingMap => {
+                self.phase = Phase::Running;
+                self.clients.release_map_waiters();
+            }
+            Phase::HandingOver(end) if self.now < end && !self.replicator.is_shutdown_complete() => {
+                return end;
+            }
+            Phase::HandingOver(_) => {
+                let end = self.now + self.settings.shutdown_linger;
+                self.phase = Phase::Lingering(end);
+                return self.now;
+            }
+            Phase::Lingering(end) if self.now < end && self.clients.get_connection_count() > 0 => return end,
+            Phase::FinishingPipelines(end) if self.now < end + self.settings.hold_timeout => {
+                return if self.now < end { end } else { self.now + SWEEP_INTERVAL };
+            }
+            Phase::Lingering(_) | Phase::FinishingPipelines(_) => {
+                self.phase = Phase::Stopped;
+                self.expire_waiting_requests(host, Instant::NEVER);
+                self.expire_uncommitted_replies(host, Instant::NEVER);
+                host.stop_node(Ok(()));
+            }
+            Phase::Running | Phase::Stopped => {}
+        }
+        Instant::NEVER
+    }
+
+    /// Applies the timeouts if a sweep is due.
+    fn sweep_timeouts(&mut self, host: &mut dyn Host) {
+        if self.now < self.next_sweep {
+            return;
+        }
+        self.next_sweep = self.now + SWEEP_INTERVAL;
+        self.clients.expire_reset_connections(self.now);
+        self.waiting.wake_queue(Wait::ManagerClock);
+        self.arrival_clock.input_ends.retain(|&id, _| self.clients.get_connection(id).is_some());
+        self.expire_waiting_requests(host, self.now);
+        self.expire_uncommitted_replies(host, self.now);
+        self.mark_stalled_replies();
+        self.cancel_abandoned_admin_requests(host);
+        self.retransmit_page_requests(host);
+        self.topology.start_health_timeout(self.now);
+        self.clients.detect_stalls(self.arrival_clock.adjust_time(self.now));
+        while let Some((unauthenticated_since, id)) = self.clients.get_oldest_unauthenticated()
+            && self.now - unauthenticated_since >= self.settings.authentication_timeout
+        {
+            host.count_event("server_authentication_timeout");
+            self.clients.close_connection(host, id);
+        }
+    }
+
+    /// Writes the replies of this turn, and passes the memory that this frees to whatever waits for it.
+    fn flush_clients(&mut self, host: &mut dyn Host) {
+        self.clients.flush_connections(host, |id| self.waiting.wake_output_waiters(id, self.now));
+        self.clients.admit_large_requests(host, self.now, self.waiting.has_queue(Wait::Memory));
+        if self.clients.has_spare_memory() {
+            self.waiting.wake_queue(Wait::Memory);
+        }
+        // A library repeats the writes whose replies it has not received.
+        if let Phase::Lingering(end) | Phase::FinishingPipelines(end) = self.phase {
+            let has_unfinished_pipeline = self.clients.iter_connections().any(|(_, connection)| {
+                // Tools such as valkey-benchmark send no library name, and can ignore redirects.
+                let is_sending = !connection.description.library_name.is_empty()
+                    && connection.pipelines.may_receive_segment(self.now);
+                !connection.is_native
+                    && (is_sending || connection.has_backlog || connection.output.get_sendable_bytes() > 0)
+            });
+            self.phase =
+                if has_unfinished_pipeline { Phase::FinishingPipelines(end) } else { Phase::Lingering(end) };
+        }
+    }
+
+    fn get_sweep_deadline(&self) -> Instant {
+        if self.waiting.get_request_count() > 0
+            || self.uncommitted.get_reply_count() > 0
+            || self.forwarded_scans.has_requested_page()
+            || self.clients.has_paused_connection()
+        {
+            return self.next_sweep;
+        }
+        let oldest = self.clients.get_oldest_unauthenticated();
+        oldest.map_or(Instant::NEVER, |(start, _)| {
+            self.next_sweep.max(start + self.settings.authentication_timeout)
+        })
+    }
+}
+
+impl Node for Server {
+    fn handle_event(&mut self, host: &mut dyn Host, event: Event<'_>) {
+        self.now = host.read_clock();
+        self.turn.started_at.get_or_insert(self.now);
+        self.monitor.begin_turn(self.now);
+        self.arrival_clock.record_readings(self.now, host.read_wall_clock());
+        match event {
+            Event::ClientData(id, bytes) => {
+                self.replicator.check_clocks(host, self.now);
+                // Notifications wait until a request could observe them, so that commits form larger batches.
+                self.process_notifications(host);
+                // Held requests run before any new input, so that they get the write capacity that was just freed.
+                self.resume_woken_share(host);
+                self.handle_client_data(host, id, bytes)
+            }
+            Event::Frame(frame) => match split_frame(frame) {
+                Ok((FrameKind::KeyScan, body)) => {
+                    self.process_notifications(host);
+                    self.handle_scan_frame(host, body)
+                }
+                Ok((FrameKind::WatchNotice, body)) => self.handle_watch_frame(host, body),
+                Ok((FrameKind::Health, body)) => {
+                    self.topology.record_health(body, self.replicator.get_cluster(), self.now)
+                }
+                _ => self.replicator.handle_frame(host, frame),
+            },
+            Event::PeerUnreachable(address) => self.replicator.handle_peer_unreachable(host, address),
+            Event::JobFinished(output) => self.handle_job(host, output),
+            Event::ClientConnected(id, address) => self.accept_connection(host, id, address),
+            Event::ClientWritable(id) => {
+                if let Some(connection) = self.clients.modify_connection(id) {
+                    (connection.is_write_blocked, connection.unblocked_at) =
+                        (false, Some(self.arrival_clock.adjust_time(self.now)));
+                }
+            }
+            Event::ClientInputEnded(id) => self.handle_input_end(host, id),
+            Event::ClientClosed(id) => {
+                self.clients.reset_connection(id, self.now + self.settings.late_write_timeout)
+            }
+            Event::ShutdownRequested => self.begin_shutdown(),
+        }
+    }
+
+    fn finish_turn(&mut self, host: &mut dyn Host) -> Instant {
+        self.now = host.read_clock();
+        let started_at = self.turn.started_at.unwrap_or(self.now);
+        self.monitor.begin_turn(self.now);
+        self.arrival_clock.record_readings(self.now, host.read_wall_clock());
+        self.replicator.run_timers(host);
+        self.process_notifications(host);
+        let has_due_fragments = self.append_fragments();
+        // The request whose fragments are complete logs its last one before any other write runs.
+        self.process_notifications(host);
+        self.resolve_orphaned_replies(host);
+        self.sweep_timeouts(host);
+        let export_deadline = self.exports.expire_idle(host, self.now);
+        let phase_deadline = self.advance_phase(host);
+        self.run_scheduled_connections(host);
+        if self.store.is_write_throttled() {
+            host.record_engine_backlog();
+        }
+        if self.store.is_mostly_unpersisted() {
+            self.replicator.ensure_checkpoint();
+        }
+
+        // Prepares leave before client replies, because a write waits for the slowest of its backups.
+        let replication_deadline = self.replicator.flush_output(host);
+        let has_late_notifications = self.process_notifications(host);
+        self.start_long_requests();
+        let departure_deadline = self.announce_departures();
+        self.update_watch_notices(host);
+        self.flush_clients(host);
+        // No output of this turn waits for its loads and its eviction.
+        let store_deadline = self.store.finish_turn(host, self.replicator.get_wall_time(self.now));
+
+        let turn_duration = host.read_clock() - started_at;
+        // Frames and large replies can saturate a server whose execution stays within its budget.
+        let has_backlog = !self.has_turn_budget()
+            || self.turn.request_count > 0 && turn_duration > self.settings.max_turn_duration * 4;
+        self.replicator.record_turn(has_backlog, self.waiting.has_pending_load());
+        let is_write_throttled = self.store.is_write_throttled();
+        self.replicator.observe_store(self.store.take_submitted_reads(), is_write_throttled);
+        let client_duration = self.turn.duration + std::mem::take(&mut self.clients.large_output_duration);
+        self.turn_share
+            .record_turn(turn_duration.saturating_sub(client_duration), self.settings.max_turn_duration);
+        self.turn = TurnUsage::default();
+        let has_more_work = has_late_notifications
+            || has_due_fragments
+            || self.clients.has_scheduled()
+            || self.clients.has_unflushed_output()
+            || self.waiting.has_woken();
+        let client_deadline =
+            self.get_sweep_deadline().min(self.clients.admission_deadline).min(departure_deadline);
+        let deadline = replication_deadline
+            .min(store_deadline)
+            .min(phase_deadline)
+            .min(export_deadline)
+            .min(self.watch_notices.get_deadline())
+            .min(client_deadline);
+        let deadline = if has_more_work { self.now } else { deadline };
+        let deadline = self.arrival_clock.finish_turn(started_at + turn_duration, deadline);
+        self.record_turn(started_at + turn_duration, deadline);
+        deadline
+    }
+}
+
+fn create_unapplied_entries(
+    CommittedEntries { replica, applied_version, entries, .. }: CommittedEntries,
+) -> UnappliedEntries {
+    let last_version = entries.get_last_version();
+    UnappliedEntries { replica, applied_version, last_version, payloads: create_payload_source(entries) }
+}
+
+/// Adapts log entries to the form in which the store replays them.
+pub(crate) fn create_payload_source(entries: EntryRange) -> PayloadSource {
+    Box::new(move |visit| entries.iter_entries().for_each(|(id, payload)| visit(id.version, payload)))
+}

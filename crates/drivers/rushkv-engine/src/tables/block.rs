@@ -1,0 +1,271 @@
+//! The blocks of a table in RocksDB's block-based format, version 7. Every function returns `None` to decline.
+
+use std::fs::{File, OpenOptions};
+use std::io;
+use std::ops::Range;
+use std::os::fd::AsRawFd;
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::path::Path;
+
+use rushkv_runtime::DIRECT_ALIGNMENT;
+use rustix::fs::{Advice, fadvise};
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::key_index::KeyIndex;
+
+pub(crate) const FORMAT_VERSION: u32 = 7;
+const MAGIC_NUMBER: u64 = 0x88e2_41b7_85f4_cff7;
+const FOOTER_BYTES: usize = 53;
+const XXH3_CHECKSUM: u8 = 4;
+/// The type of compression, and the checksum.
+const TRAILER_BYTES: usize = 5;
+const NO_COMPRESSION: u8 = 0;
+const LZ4_COMPRESSION: u8 = 4;
+/// The higher bits of the restart count select other layouts.
+const MAX_RESTART_COUNT: usize = (1 << 28) - 1;
+/// The type and the sequence number that follow a key.
+pub(super) const KEY_SUFFIX_BYTES: usize = 8;
+
+/// What a scan may wait for.
+pub(super) enum ReadMode {
+    Blocking,
+    /// Only the page cache is read.
+    Inline {
+        remaining_bytes: usize,
+    },
+}
+
+impl ReadMode {
+    fn charge_bytes(&mut self, byte_count: usize) -> Option<()> {
+        if let Self::Inline { remaining_bytes } = self {
+            *remaining_bytes = remaining_bytes.checked_sub(byte_count)?;
+        }
+        Some(())
+    }
+}
+
+/// The position of a block, without its trailer.
+#[derive(Clone, Copy)]
+pub(super) struct BlockHandle {
+    offset: usize,
+    length: usize,
+}
+
+impl BlockHandle {
+    pub fn take_handle(bytes: &mut &[u8]) -> Option<Self> {
+        Some(Self { offset: take_varint(bytes)?, length: take_varint(bytes)? })
+    }
+}
+
+#[inline]
+pub(super) fn take_varint(bytes: &mut &[u8]) -> Option<usize> {
+    let mut value = 0;
+    for shift in (0..usize::BITS).step_by(7) {
+        let byte = *bytes.split_off_first()?;
+        value |= usize::from(byte & 0x7f) << shift;
+        if byte < 0x80 {
+            return Some(value);
+        }
+    }
+    None
+}
+
+#[inline]
+fn read_u32(bytes: &[u8], offset: usize) -> Option<u32> {
+    bytes.get(offset..)?.first_chunk().copied().map(u32::from_le_bytes)
+}
+
+/// The file of a table.
+pub(super) struct BlockFile {
+    file: File,
+    byte_count: usize,
+    alignment: usize,
+    /// Makes the checksums of each file and offset differ.
+    checksum_base: u32,
+}
+
+impl BlockFile {
+    /// Returns the file, and the handle of the block that lists its metadata.
+    pub fn open(path: &Path, uses_direct_io: bool) -> Option<(Self, BlockHandle)> {
+        let (flags, alignment) = if uses_direct_io { (libc::O_DIRECT, DIRECT_ALIGNMENT) } else { (0, 1) };
+        let file = OpenOptions::new().read(true).custom_flags(flags).open(path).ok()?;
+        fadvise(&file, 0, None, Advice::Random).ok()?;
+        let byte_count = file.metadata().ok()?.len() as usize;
+        let footer_offset = byte_count.checked_sub(FOOTER_BYTES)?;
+        let mut file = Self { file, byte_count, alignment, checksum_base: 0 };
+        let footer = file.read_bytes(footer_offset, FOOTER_BYTES, &mut ReadMode::Blocking)?;
+        let length = read_u32(&footer, 13)? as usize;
+        let handle = BlockHandle { offset: footer_offset.checked_sub(length + TRAILER_BYTES)?, length };
+        (file.verify_footer(footer)? == FORMAT_VERSION).then_some((file, handle))
+    }
+
+    /// Sets `checksum_base` from `footer`, and returns its format version if its checksum is correct.
+    fn verify_footer(&mut self, mut footer: Vec<u8>) -> Option<u32> {
+        self.checksum_base = read_u32(&footer, 9)?;
+        let stored_checksum = read_u32(&footer, 5)?;
+        footer[5..9].fill(0);
+        let is_intact = footer[0] == XXH3_CHECKSUM
+            && footer.ends_with(&MAGIC_NUMBER.to_le_bytes())
+            && self.compute_checksum(&footer, self.byte_count - FOOTER_BYTES) == Some(stored_checksum);
+        read_u32(&footer, 41).filter(|_| is_intact)
+    }
+
+    /// Returns the checksum of the `bytes` at `offset`, or `None` if they are empty.
+    pub fn compute_checksum(&self, bytes: &[u8], offset: usize) -> Option<u32> {
+        let (&last_byte, bytes) = bytes.split_last()?;
+        let checksum = xxh3_64(bytes) as u32 ^ u32::from(last_byte).wrapping_mul(0x6b90_83d9);
+        Some(checksum.wrapping_add(self.checksum_base ^ (offset as u32).wrapping_add((offset >> 32) as u32)))
+    }
+
+    /// Returns the verified and decompressed contents of a block.
+    pub fn read_block(
+        &self,
+        BlockHandle { offset, length }: BlockHandle,
+        mode: &mut ReadMode,
+    ) -> Option<Vec<u8>> {
+        self.byte_count.checked_sub(offset)?.checked_sub(length)?;
+        let mut bytes = self.read_bytes(offset, length + TRAILER_BYTES, mode)?;
+        let (compression, stored_checksum) = (bytes[length], read_u32(&bytes, length + 1)?);
+        let checksum = self.compute_checksum(&bytes[..=length], offset)?;
+        bytes.truncate(length);
+        match compression {
+            _ if checksum != stored_checksum => None,
+            NO_COMPRESSION => Some(bytes),
+            LZ4_COMPRESSION => decompress_block(&bytes, mode),
+            _ => None,
+        }
+    }
+
+    fn read_bytes(&self, offset: usize, length: usize, mode: &mut ReadMode) -> Option<Vec<u8>> {
+        mode.charge_bytes(length)?;
+        let flags = if matches!(mode, ReadMode::Blocking) { 0 } else { libc::RWF_NOWAIT };
+        let skipped_bytes = offset % self.alignment;
+        let aligned_length = (skipped_bytes + length).next_multiple_of(self.alignment);
+        let mut buffer = Vec::<u8>::with_capacity(aligned_length + self.alignment - 1);
+        let padding_bytes = buffer.as_ptr().addr().wrapping_neg() % self.alignment;
+        buffer.resize(padding_bytes, 0);
+        let vector = libc::iovec {
+            iov_base: buffer.spare_capacity_mut().as_mut_ptr().cast(),
+            iov_len: aligned_length,
+        };
+        // SAFETY: the spare capacity has `aligned_length` bytes, and the call initializes as many as it returns.
+        unsafe {
+            let result =
+                libc::preadv2(self.file.as_raw_fd(), &vector, 1, (offset - skipped_bytes) as i64, flags);
+            usize::try_from(result).ok()?.checked_sub(skipped_bytes + length)?;
+            buffer.set_len(padding_bytes + skipped_bytes + length);
+        }
+        buffer.drain(..padding_bytes + skipped_bytes);
+        Some(buffer)
+    }
+}
+
+/// Returns the version of the table at `path`, if it ends with a footer whose checksum is correct.
+pub(crate) fn read_format_version(path: &Path) -> io::Result<Option<u32>> {
+    let file = File::open(path)?;
+    let byte_count = file.metadata()?.len() as usize;
+    let Some(footer_offset) = byte_count.checked_sub(FOOTER_BYTES) else { return Ok(None) };
+    let mut footer = vec![0; FOOTER_BYTES];
+    file.read_exact_at(&mut footer, footer_offset as u64)?;
+    Ok(BlockFile { file, byte_count, alignment: 1, checksum_base: 0 }.verify_footer(footer))
+}
+
+fn decompress_block(mut bytes: &[u8], mode: &mut ReadMode) -> Option<Vec<u8>> {
+    let length = take_varint(&mut bytes)?;
+    mode.charge_bytes(length.saturating_sub(bytes.len()))?;
+    let (input_length, output_length) = (i32::try_from(bytes.len()).ok()?, i32::try_from(length).ok()?);
+    let mut output = Vec::<u8>::with_capacity(length);
+    // SAFETY: both lengths are those of their buffers, and the call initializes as many bytes as it returns.
+    unsafe {
+        let result = lz4_sys::LZ4_decompress_safe(
+            bytes.as_ptr().cast(),
+            output.as_mut_ptr().cast(),
+            input_length,
+            output_length,
+        );
+        output.set_len((result == output_length).then_some(length)?);
+    }
+    Some(output)
+}
+
+/// Returns the length of the entries of `block`, and the number of restart points that follow them.
+fn measure_block(block: &[u8]) -> Option<(usize, usize)> {
+    let restart_count = read_u32(block, block.len().checked_sub(4)?)? as usize;
+    let entry_bytes = block.len().checked_sub(4 * (restart_count + 1))?;
+    (restart_count <= MAX_RESTART_COUNT).then_some((entry_bytes, restart_count))
+}
+
+/// Decodes an index, in which every entry is a restart point. Each key loses its last `suffix_bytes`.
+pub(super) fn decode_index<T: From<BlockHandle>>(block: &[u8], suffix_bytes: usize) -> Option<KeyIndex<T>> {
+    let (mut bytes, mut index) = (&block[..measure_block(block)?.0], KeyIndex::default());
+    while !bytes.is_empty() {
+        let (0, key_length) = (take_varint(&mut bytes)?, take_varint(&mut bytes)?) else { return None };
+        let key = &bytes.split_off(..key_length)?[..key_length.checked_sub(suffix_bytes)?];
+        index.push_entry(key, BlockHandle::take_handle(&mut bytes)?.into());
+    }
+    Some(index)
+}
+
+/// Iterates over a block whose keys share their prefixes with their predecessors.
+#[derive(Default)]
+pub(super) struct BlockCursor {
+    block: Vec<u8>,
+    entry_bytes: usize,
+    restart_count: usize,
+    pub key: Vec<u8>,
+    /// It ends where the next entry starts.
+    value: Range<usize>,
+}
+
+impl BlockCursor {
+    /// Returns a cursor before the first entry.
+    pub fn new(block: Vec<u8>) -> Option<Self> {
+        let (entry_bytes, restart_count) = measure_block(&block)?;
+        Some(Self { block, entry_bytes, restart_count, key: Vec::with_capacity(128), value: 0..0 })
+    }
+
+    #[inline]
+    pub fn get_value(&self) -> &[u8] {
+        &self.block[self.value.clone()]
+    }
+
+    /// Returns the key without its suffix. The block must be one of data or of range deletions.
+    #[inline]
+    pub fn get_user_key(&self) -> &[u8] {
+        &self.key[..self.key.len().saturating_sub(KEY_SUFFIX_BYTES)]
+    }
+
+    /// Moves to the next entry, and returns whether there is one.
+    #[inline]
+    pub fn advance_entry(&mut self) -> Option<bool> {
+        let mut bytes = self.block.get(self.value.end..self.entry_bytes)?;
+        if bytes.is_empty() {
+            return Some(false);
+        }
+        let (shared_length, added_length) = (take_varint(&mut bytes)?, take_varint(&mut bytes)?);
+        let value_length = take_varint(&mut bytes)?;
+        self.key.truncate(shared_length);
+        self.key.extend_from_slice(bytes.split_off(..added_length)?);
+        let value_start = self.entry_bytes - bytes.len();
+        self.value = value_start..value_start + bytes.get(..value_length)?.len();
+        Some(true)
+    }
+
+    /// Moves before the last restart point whose key is below `user_key`, or else before the first entry.
+    pub fn skip_towards(&mut self, user_key: &[u8]) -> Option<()> {
+        let (mut start, mut end) = (0, self.restart_count);
+        while start + 1 < end {
+            let middle = start.midpoint(end);
+            self.move_to_restart(middle)?;
+            self.advance_entry()?;
+            if self.get_user_key() < user_key { start = middle } else { end = middle }
+        }
+        self.move_to_restart(start)
+    }
+
+    fn move_to_restart(&mut self, index: usize) -> Option<()> {
+        let offset = read_u32(&self.block, self.entry_bytes + 4 * index)? as usize;
+        self.value = offset..offset;
+        Some(())
+    }
+}

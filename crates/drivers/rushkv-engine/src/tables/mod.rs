@@ -1,0 +1,119 @@
+//! Reads one object directly from RocksDB's table files.
+//!
+//! An iterator of RocksDB costs 40 µs per load, and cannot be told never to block. This reader costs a fraction of that,
+//! because every key has the same prefix length and the memtable is always empty. It *declines* whatever else it meets:
+//! a range deletion, an unknown format, a failed read, a wrong checksum or a lack of descriptors.
+//! RocksDB then continues the scan, and reports any
+//! error. The measurements are in `journal/table-reader.md`.
+
+mod block;
+mod cursor;
+mod filter;
+mod fuzzing;
+mod key_index;
+mod table;
+
+use std::collections::HashMap;
+use std::sync::{Arc, Mutex, PoisonError, RwLock};
+
+use rushkv_types::storage::{OBJECT_PREFIX_BYTES, Scan, Visit};
+use rust_rocksdb::{ColumnFamilyMetaDataOptions, DB};
+
+use self::block::ReadMode;
+
+pub(super) use self::block::{FORMAT_VERSION, read_format_version};
+use self::cursor::{Run, merge_runs};
+pub use self::fuzzing::TableFuzzer;
+pub(super) use self::table::{Deletions, read_deletions};
+use self::table::{MetadataBudget, Table};
+use super::descriptors::{DescriptorLimits, DescriptorPool};
+use super::lock_mutex;
+
+/// A scan on the event loop reads at most this many bytes.
+const MAX_INLINE_READ_BYTES: usize = 256 << 10;
+
+/// See the module documentation. It keeps the tables open, so [`Self::refresh_tables`] must follow each change of them.
+pub(super) struct TableReader {
+    /// The runs from the newest to the oldest. The event loop scans under the read lock, so it never closes a file.
+    runs: RwLock<Arc<[Run]>>,
+    /// `None` while the database is not open. The lock also orders the refreshes.
+    database: Mutex<Option<&'static DB>>,
+    budget: Arc<MetadataBudget>,
+    uses_direct_io: bool,
+}
+
+/// Returns whether `scan` visits, in ascending order, the latest keys of a range within one object.
+pub(super) fn is_object_scan(scan: Scan<'_>) -> bool {
+    !scan.is_reverse && scan.snapshot.is_none() && is_within_object(scan)
+}
+
+pub(super) fn is_within_object(scan: Scan<'_>) -> bool {
+    scan.start.get(..OBJECT_PREFIX_BYTES).is_some_and(|prefix| scan.end.starts_with(prefix))
+}
+
+impl TableReader {
+    /// `metadata_bytes` is the budget for the partitions of indexes and filters.
+    pub fn new(metadata_bytes: usize, uses_direct_io: bool) -> Self {
+        Self {
+            runs: RwLock::default(),
+            database: Mutex::default(),
+            budget: Arc::new(MetadataBudget::new(
+                metadata_bytes,
+                DescriptorPool::new(DescriptorLimits::from_file_limit().cached_count),
+            )),
+            uses_direct_io,
+        }
+    }
+
+    /// Sets the database whose tables are read. Call it with `None` before that is dropped.
+    pub fn set_database(&self, database: Option<&'static DB>) {
+        *lock_mutex(&self.database) = database;
+        self.refresh_tables();
+    }
+
+    /// Makes later scans see the current tables of the database.
+    pub fn refresh_tables(&self) {
+        let database = lock_mutex(&self.database);
+        let old_runs = self.get_runs();
+        let runs = database.map_or_else(Vec::new, |database| self.list_runs(database, &old_runs)).into();
+        *self.runs.write().unwrap_or_else(PoisonError::into_inner) = runs;
+    }
+
+    /// Runs an object scan. If it declines, it returns the key from which the scan must continue.
+    pub fn scan_object(&self, scan: Scan<'_>, visit: Visit<'_>) -> Result<(), Vec<u8>> {
+        merge_runs(&self.get_runs(), scan, &mut ReadMode::Blocking, visit)
+    }
+
+    /// Like [`Self::scan_object`], but returns false instead of waiting for anything.
+    pub fn scan_object_inline(&self, scan: Scan<'_>, visit: Visit<'_>) -> bool {
+        let mode = &mut ReadMode::Inline { remaining_bytes: MAX_INLINE_READ_BYTES };
+        // Direct I/O bypasses the page cache.
+        !self.uses_direct_io
+            && self.runs.try_read().is_ok_and(|runs| merge_runs(&runs, scan, mode, visit).is_ok())
+    }
+
+    fn get_runs(&self) -> Arc<[Run]> {
+        self.runs.read().unwrap_or_else(PoisonError::into_inner).clone()
+    }
+
+    /// Returns the runs of `database`. They share the tables that `old_runs` already has.
+    fn list_runs(&self, database: &DB, old_runs: &[Run]) -> Vec<Run> {
+        let old_tables: HashMap<_, _> =
+            old_runs.iter().flat_map(Run::iter_values).map(|table| (table.path.as_os_str(), table)).collect();
+        let mut runs = Vec::new();
+        for level in database.get_column_family_metadata_with_options(&ColumnFamilyMetaDataOptions::new()) {
+            for (index, file) in level.sst_files().enumerate() {
+                // The tables of level 0 overlap, and are listed from the newest to the oldest.
+                if index == 0 || level.level() == 0 {
+                    runs.push(Run::default());
+                }
+                let path = database.path().join(file.relative_filename().trim_start_matches('/'));
+                let table = old_tables.get(path.as_os_str()).copied().cloned().unwrap_or_else(|| {
+                    Arc::new(Table::new(path, file.smallest_key(), self.budget.clone(), self.uses_direct_io))
+                });
+                runs.last_mut().expect("the first table starts a run").push_entry(&file.largest_key(), table);
+            }
+        }
+        runs
+    }
+}

@@ -1,0 +1,359 @@
+//! One table: its file, and the parts of its index and its filter that have been read.
+
+use std::borrow::Cow;
+use std::collections::HashMap;
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Arc, OnceLock};
+
+use rushkv_types::storage::{OBJECT_PREFIX_BYTES, Scan};
+
+use super::block::{
+    BlockCursor, BlockFile, BlockHandle, KEY_SUFFIX_BYTES, ReadMode, decode_index, take_varint,
+};
+use super::filter::{Filter, PrefixHash};
+use super::key_index::KeyIndex;
+use crate::descriptors::{DescriptorPermit, DescriptorPool};
+
+/// An open table keeps its index, or the top level of that, in memory. With keys of kilobytes, either is about as large as
+/// the data, so a table with more than this per data block is left to RocksDB, whose cache is bounded.
+const MAX_INDEX_ENTRY_BYTES: usize = 1024;
+
+/// The memory for the partitions of all indexes and filters. Keys are hashed, so each partition of a level is as likely
+/// to be needed as any other, and evicting one gains nothing. One that does not fit is read again by each load.
+pub(super) struct MetadataBudget {
+    max_bytes: usize,
+    used_bytes: AtomicUsize,
+    /// One for each open table.
+    descriptors: DescriptorPool,
+}
+
+impl MetadataBudget {
+    pub fn new(max_bytes: usize, descriptors: DescriptorPool) -> Self {
+        Self { max_bytes, used_bytes: AtomicUsize::new(0), descriptors }
+    }
+
+    /// The oldest run is the largest, and so has the coldest partitions. It leaves a quarter to the others.
+    fn has_room(&self, is_oldest_run: bool) -> bool {
+        self.used_bytes.load(Ordering::Relaxed)
+            < if is_oldest_run { self.max_bytes / 4 * 3 } else { self.max_bytes }
+    }
+}
+
+/// The part of a [`MetadataBudget`] that one table uses until it is dropped.
+struct BudgetShare {
+    budget: Arc<MetadataBudget>,
+    byte_count: AtomicUsize,
+}
+
+impl BudgetShare {
+    fn add_bytes(&self, byte_count: usize) {
+        self.byte_count.fetch_add(byte_count, Ordering::Relaxed);
+        self.budget.used_bytes.fetch_add(byte_count, Ordering::Relaxed);
+    }
+}
+
+impl Drop for BudgetShare {
+    fn drop(&mut self) {
+        self.budget.used_bytes.fetch_sub(*self.byte_count.get_mut(), Ordering::Relaxed);
+    }
+}
+
+/// The handles of data blocks, by an upper bound of their keys.
+pub(super) type BlockIndex = KeyIndex<BlockHandle>;
+
+/// The contents of an index or of a filter.
+trait Metadata: Clone {
+    fn decode_block(block: &[u8], suffix_bytes: usize) -> Option<Self>;
+    fn get_byte_count(&self) -> usize;
+}
+
+impl Metadata for BlockIndex {
+    fn decode_block(block: &[u8], suffix_bytes: usize) -> Option<Self> {
+        // The clone has no spare capacity.
+        decode_index(block, suffix_bytes).as_ref().cloned()
+    }
+
+    fn get_byte_count(&self) -> usize {
+        self.get_byte_count()
+    }
+}
+
+impl Metadata for Filter {
+    fn decode_block(block: &[u8], _: usize) -> Option<Self> {
+        Some(Self::decode_block(block))
+    }
+
+    fn get_byte_count(&self) -> usize {
+        self.get_byte_count()
+    }
+}
+
+struct Partition<T>(BlockHandle, OnceLock<T>);
+
+impl<T> From<BlockHandle> for Partition<T> {
+    fn from(handle: BlockHandle) -> Self {
+        Self(handle, OnceLock::new())
+    }
+}
+
+/// An index or a filter.
+enum Directory<T> {
+    Whole(T),
+    /// The partitions by an upper bound of their keys.
+    Partitioned(KeyIndex<Partition<T>>),
+}
+
+impl<T: Metadata> Directory<T> {
+    fn decode_block(block: &[u8], suffix_bytes: usize, is_partitioned: bool) -> Option<Self> {
+        match is_partitioned {
+            true => decode_index(block, suffix_bytes).map(Self::Partitioned),
+            false => T::decode_block(block, suffix_bytes).map(Self::Whole),
+        }
+    }
+
+    fn get_byte_count(&self) -> usize {
+        match self {
+            Self::Whole(contents) => contents.get_byte_count(),
+            Self::Partitioned(partitions) => partitions.get_byte_count(),
+        }
+    }
+
+    /// Returns the index of the first partition that may have a key from `key` on.
+    fn search_partition(&self, key: &[u8]) -> usize {
+        match self {
+            Self::Whole(_) => 0,
+            Self::Partitioned(partitions) => partitions.search_key(key),
+        }
+    }
+}
+
+/// A table of the database, which the first blocking scan opens.
+pub(super) struct Table {
+    pub path: PathBuf,
+    pub smallest_key: Vec<u8>,
+    budget: Arc<MetadataBudget>,
+    uses_direct_io: bool,
+    contents: OnceLock<OpenTable>,
+}
+
+impl Table {
+    pub fn new(
+        path: PathBuf,
+        smallest_key: Vec<u8>,
+        budget: Arc<MetadataBudget>,
+        uses_direct_io: bool,
+    ) -> Self {
+        Self { path, smallest_key, budget, uses_direct_io, contents: OnceLock::new() }
+    }
+
+    /// Prefetches what [`OpenTable::may_contain`] needs, as far as it is in memory.
+    pub fn prefetch_filter(&self, start: &[u8], hash: PrefixHash) {
+        let filter = self.contents.get().and_then(|table| match &table.filter {
+            Directory::Whole(filter) => Some(filter),
+            Directory::Partitioned(partitions) => partitions.get_value(partitions.search_key(start))?.1.get(),
+        });
+        filter.inspect(|filter| filter.prefetch_line(hash));
+    }
+
+    pub fn open_table(&self, mode: &ReadMode) -> Option<&OpenTable> {
+        if self.contents.get().is_none() && matches!(mode, ReadMode::Blocking) {
+            // Another thread may have been faster.
+            self.contents.set(OpenTable::open(self)?).ok();
+        }
+        self.contents.get()
+    }
+}
+
+pub(super) struct OpenTable {
+    pub file: BlockFile,
+    /// Sorted and disjoint.
+    deleted_ranges: Vec<Range<Vec<u8>>>,
+    filter: Directory<Filter>,
+    index: Directory<BlockIndex>,
+    /// The length of the suffixes of the keys in the index. They have one if a key spans two blocks.
+    suffix_bytes: usize,
+    share: BudgetShare,
+    _permit: DescriptorPermit,
+}
+
+/// Calls `visit` at each entry of a block.
+fn visit_block(file: &BlockFile, handle: BlockHandle, mut visit: impl FnMut(&BlockCursor)) -> Option<()> {
+    let mut cursor = BlockCursor::new(file.read_block(handle, &mut ReadMode::Blocking)?)?;
+    while cursor.advance_entry()? {
+        visit(&cursor);
+    }
+    Some(())
+}
+
+fn read_names(file: &BlockFile, handle: BlockHandle) -> Option<HashMap<String, Vec<u8>>> {
+    let mut values = HashMap::new();
+    visit_block(file, handle, |entry| {
+        values.insert(String::from_utf8_lossy(&entry.key).into_owned(), entry.get_value().to_vec());
+    })?;
+    Some(values)
+}
+
+fn read_deleted_ranges(file: &BlockFile, handle: BlockHandle) -> Option<Vec<Range<Vec<u8>>>> {
+    let mut ranges = Vec::new();
+    visit_block(file, handle, |entry| {
+        ranges.push(entry.get_user_key().to_vec()..entry.get_value().to_vec())
+    })?;
+    ranges.sort_by(|a, b| a.start.cmp(&b.start));
+    ranges.dedup_by(|later, kept| {
+        let is_overlapping = later.start <= kept.end;
+        if is_overlapping && later.end > kept.end {
+            kept.end = std::mem::take(&mut later.end);
+        }
+        is_overlapping
+    });
+    Some(ranges)
+}
+
+/// A file, with the handles of its metadata blocks and its properties by name.
+struct TableDescription {
+    file: BlockFile,
+    blocks: HashMap<String, Vec<u8>>,
+    properties: HashMap<String, Vec<u8>>,
+}
+
+impl TableDescription {
+    fn read_from(path: &Path, uses_direct_io: bool) -> Option<Self> {
+        let (file, handle) = BlockFile::open(path, uses_direct_io)?;
+        let mut description = Self { blocks: read_names(&file, handle)?, file, properties: HashMap::new() };
+        description.properties =
+            read_names(&description.file, description.find_handle("rocksdb.properties")?)?;
+        Some(description)
+    }
+
+    fn find_handle(&self, name: &str) -> Option<BlockHandle> {
+        BlockHandle::take_handle(&mut self.blocks.get(name)?.as_slice())
+    }
+
+    fn find_number(&self, property: &str) -> Option<usize> {
+        take_varint(&mut self.properties.get(property)?.as_slice())
+    }
+
+    fn read_deleted_ranges(&self) -> Option<Vec<Range<Vec<u8>>>> {
+        self.find_handle("rocksdb.range_del")
+            .map_or(Some(Vec::new()), |handle| read_deleted_ranges(&self.file, handle))
+    }
+}
+
+/// What one table deletes.
+pub(crate) struct Deletions {
+    /// The entries that delete a key or a range.
+    pub deletion_count: usize,
+    pub value_count: usize,
+    pub ranges: Vec<Range<Vec<u8>>>,
+}
+
+/// Reads the deletions of the table at `path`. After a restart, RocksDB has counted those of only a few tables.
+pub(crate) fn read_deletions(path: &Path) -> Option<Deletions> {
+    let description = TableDescription::read_from(path, false)?;
+    let deletion_count = description.find_number("rocksdb.deleted.keys")?;
+    let value_count = description.find_number("rocksdb.num.entries")?.checked_sub(deletion_count)?;
+    Some(Deletions { deletion_count, value_count, ranges: description.read_deleted_ranges()? })
+}
+
+impl OpenTable {
+    fn open(table: &Table) -> Option<Self> {
+        let _permit = table.budget.descriptors.acquire_permit()?;
+        let description = TableDescription::read_from(&table.path, table.uses_direct_io)?;
+        let TableDescription { file, blocks, properties } = &description;
+        let find_handle = |name: &str| description.find_handle(name);
+        let read_block = |handle| file.read_block(handle, &mut ReadMode::Blocking);
+        let index_entry_bytes = description.find_number("rocksdb.index.size")?
+            / description.find_number("rocksdb.num.data.blocks")?.max(1);
+        let has_property =
+            |name: &str, expected: &[u8]| properties.get(name).is_some_and(|value| value == expected);
+        let has_index_type =
+            |number: u32| has_property("rocksdb.block.based.table.index.type", &number.to_le_bytes());
+        let is_supported = (has_index_type(0) || has_index_type(2))
+            && has_property("rocksdb.index.value.is.delta.encoded", &[1])
+            && has_property(
+                "rocksdb.prefix.extractor.name",
+                format!("rocksdb.FixedPrefix.{OBJECT_PREFIX_BYTES}").as_bytes(),
+            )
+            && !blocks.contains_key("rocksdb.compression_dict")
+            && index_entry_bytes <= MAX_INDEX_ENTRY_BYTES;
+        if !is_supported {
+            return None;
+        }
+        let suffix_bytes =
+            if has_property("rocksdb.index.key.is.user.key", &[1]) { 0 } else { KEY_SUFFIX_BYTES };
+        let index = Directory::decode_block(
+            &read_block(find_handle("rocksdb.index")?)?,
+            suffix_bytes,
+            has_index_type(2),
+        )?;
+        let filter = match ["partitionedfilter", "fullfilter"]
+            .map(|kind| find_handle(&format!("{kind}.rocksdb.BuiltinBloomFilter")))
+        {
+            [Some(handle), _] => Directory::decode_block(&read_block(handle)?, suffix_bytes, true)?,
+            [None, Some(handle)] => Directory::decode_block(&read_block(handle)?, suffix_bytes, false)?,
+            [None, None] => Directory::Whole(Filter::default()),
+        };
+        let deleted_ranges = description.read_deleted_ranges()?;
+        let share = BudgetShare { budget: table.budget.clone(), byte_count: AtomicUsize::new(0) };
+        share.add_bytes(index.get_byte_count() + filter.get_byte_count());
+        Some(Self { file: description.file, deleted_ranges, filter, index, suffix_bytes, share, _permit })
+    }
+
+    /// Returns whether a range deletion of this table covers a key of `scan`.
+    pub fn has_deleted_range(&self, scan: Scan<'_>) -> bool {
+        let index = self.deleted_ranges.partition_point(|range| range.end.as_slice() <= scan.start);
+        self.deleted_ranges.get(index).is_some_and(|range| range.start.as_slice() < scan.end)
+    }
+
+    /// Returns false if the object with `hash` has no key from `start` on. The partition of `start` decides that,
+    /// because it also has the first prefix of the next one.
+    pub fn may_contain(&self, start: &[u8], hash: PrefixHash, access: &mut Access<'_>) -> Option<bool> {
+        let filter = self.read_partition(&self.filter, self.filter.search_partition(start), access)?;
+        Some(filter.is_none_or(|filter| filter.may_contain(hash)))
+    }
+
+    pub fn search_index_partition(&self, key: &[u8]) -> usize {
+        self.index.search_partition(key)
+    }
+
+    /// Returns `Some(None)` beyond the last partition.
+    pub fn read_index_partition(
+        &self,
+        index: usize,
+        access: &mut Access<'_>,
+    ) -> Option<Option<Cow<'_, BlockIndex>>> {
+        self.read_partition(&self.index, index, access)
+    }
+
+    fn read_partition<'a, T: Metadata>(
+        &self,
+        directory: &'a Directory<T>,
+        index: usize,
+        access: &mut Access<'_>,
+    ) -> Option<Option<Cow<'a, T>>> {
+        let partition = match directory {
+            Directory::Whole(contents) => return Some((index == 0).then_some(Cow::Borrowed(contents))),
+            Directory::Partitioned(partitions) => partitions.get_value(index),
+        };
+        let Some(Partition(handle, cached)) = partition else { return Some(None) };
+        if let Some(contents) = cached.get() {
+            return Some(Some(Cow::Borrowed(contents)));
+        }
+        let contents = T::decode_block(&self.file.read_block(*handle, access.mode)?, self.suffix_bytes)?;
+        if !self.share.budget.has_room(access.is_oldest_run) {
+            return Some(Some(Cow::Owned(contents)));
+        }
+        Some(Some(Cow::Borrowed(cached.get_or_init(|| {
+            self.share.add_bytes(contents.get_byte_count());
+            contents
+        }))))
+    }
+}
+
+/// How a scan reads one table.
+pub(super) struct Access<'a> {
+    pub mode: &'a mut ReadMode,
+    pub is_oldest_run: bool,
+}

@@ -1,0 +1,148 @@
+//! `admin restore`: checks a backup, then replays its commands through the native client.
+
+use std::time::Duration;
+
+use anyhow::{Context, bail, ensure};
+use rushkv_cli_support::admin_client::AdminClient;
+use rushkv_client::{Client, Request};
+use rushkv_proxy::Keyspace;
+use rushkv_resp::Reply;
+use rushkv_types::Slot;
+
+use super::create::RETRY_TIMEOUT;
+use super::format::{Manifest, visit_commands};
+use super::workers::Workers;
+use super::{BackupOptions, print_summary};
+
+/// A transaction is sent when it reaches either size, so that it occupies an event loop only briefly.
+const BATCH_COMMANDS: usize = 128;
+const BATCH_BYTES: usize = 64 << 10;
+/// A long key counts toward the size of a write once per element. A batch counts it once per argument.
+const BATCH_NAME_BYTES: usize = 8 << 20;
+/// Exists in the target cluster from before the first write of a restore until after its last one.
+const LOCK_KEY: &str = "rushkv:restore-in-progress";
+
+/// Fails unless the backup is complete and undamaged. It needs no cluster.
+pub fn check_backup(options: &BackupOptions, is_json: bool) -> anyhow::Result<()> {
+    let manifest = Manifest::read_from(&options.directory)?;
+    check_files(options, &manifest)?;
+    print_summary("checked", &options.directory, &manifest, is_json)
+}
+
+fn check_files(options: &BackupOptions, manifest: &Manifest) -> anyhow::Result<()> {
+    let workers = Workers::new("checking", manifest.partition_count, options).remove_rate_limit();
+    let check_file = async |(): &mut (), partition| {
+        let record = &manifest.partitions[partition];
+        visit_commands(&options.directory, record, async |_, _| Ok(())).await?;
+        workers.record_bytes(record.size_bytes as usize).await
+    };
+    workers.map_partitions(|| (), check_file).map(drop)
+}
+
+/// Restores a backup into an empty cluster. Nothing is written unless the whole backup is valid.
+pub async fn restore_backup(
+    client: &AdminClient,
+    options: &BackupOptions,
+    is_json: bool,
+) -> anyhow::Result<()> {
+    let manifest = Manifest::read_from(&options.directory)?;
+    let status = client.fetch_status().await?;
+    ensure!(!status.partitions.is_empty(), "the cluster has no partitions yet; run `rushkv admin init`");
+    let mut config = client.add_serving_servers(&status).get_config().clone();
+    (config.settings.call_timeout, config.settings.max_queue_delay) = (RETRY_TIMEOUT, Duration::MAX);
+    let client = &AdminClient::new(config);
+    // The first check fails early, and the second covers the time that reading the files takes.
+    require_empty_cluster(client, 0).await?;
+    check_files(options, &manifest).context("nothing was restored")?;
+    lock_empty_cluster(client).await?;
+
+    let (workers, config) =
+        (Workers::new("restoring", manifest.partition_count, options), client.get_config());
+    let restore_file = async |client: &mut Client, partition| {
+        let mut batch = Batch::default();
+        visit_commands(&options.directory, &manifest.partitions[partition], async |slot, command| {
+            let arguments = rushkv_resp::split_arguments(command);
+            let name_bytes = arguments[1].len() * arguments.len();
+            if slot != batch.slot
+                || batch.name_bytes + name_bytes > BATCH_NAME_BYTES
+                || batch.command_count >= BATCH_COMMANDS
+                || batch.commands.len() >= BATCH_BYTES
+            {
+                batch.send_commands(client, &workers).await?;
+            }
+            batch.slot = slot;
+            batch.command_count += 1;
+            batch.name_bytes += name_bytes;
+            batch.commands.extend_from_slice(command);
+            Ok(())
+        })
+        .await?;
+        batch.send_commands(client, &workers).await
+    };
+    workers
+        .map_partitions(|| Client::new(config.clone()), restore_file)
+        .context("the restore is incomplete; empty the cluster before repeating it")?;
+    unlock_cluster(client).await.context("all keys were restored")?;
+    print_summary("restored", &options.directory, &manifest, is_json)
+}
+
+/// Creates [`LOCK_KEY`], which only one of several concurrent restores can do. Fails if the cluster has another key.
+async fn lock_empty_cluster(client: &AdminClient) -> anyhow::Result<()> {
+    let reply = execute_command(client, &["SET", LOCK_KEY, "", "NX"]).await;
+    let reply = reply.with_context(|| format!("cannot create the key {LOCK_KEY}; nothing was restored"))?;
+    ensure!(
+        reply.as_bytes() == Some(b"OK"),
+        "the cluster is not empty: another restore has created the key {LOCK_KEY}; nothing was restored"
+    );
+    let result = require_empty_cluster(client, 1).await;
+    if result.is_err() {
+        unlock_cluster(client).await.context("nothing was restored")?;
+    }
+    result
+}
+
+async fn unlock_cluster(client: &AdminClient) -> anyhow::Result<()> {
+    let reply = execute_command(client, &["DEL", LOCK_KEY]).await;
+    reply.map(drop).with_context(|| format!("cannot delete the key {LOCK_KEY}"))
+}
+
+/// Executes `arguments` exactly once. It uses a new [`Client`], because [`Workers`] blocks this thread between calls.
+async fn execute_command(client: &AdminClient, arguments: &[&str]) -> anyhow::Result<Reply<'static>> {
+    Ok(Client::new(client.get_config().clone()).execute_command(arguments).await?.reply)
+}
+
+/// Fails if the cluster has more keys than the `lock_key_count` that this restore has created.
+async fn require_empty_cluster(client: &AdminClient, lock_key_count: i64) -> anyhow::Result<()> {
+    let client = Client::new(client.get_config().clone());
+    let key_count = async { Keyspace::open(&client).await?.count_keys().await };
+    let key_count = key_count.await.context("cannot count the keys of the cluster")? - lock_key_count;
+    ensure!(key_count <= 0, "the cluster is not empty: it has {key_count} keys; nothing was restored");
+    Ok(())
+}
+
+/// Consecutive commands on one slot.
+#[derive(Default)]
+struct Batch {
+    slot: Slot,
+    command_count: usize,
+    name_bytes: usize,
+    commands: Vec<u8>,
+}
+
+impl Batch {
+    /// Executes the commands exactly once, and empties the batch.
+    async fn send_commands(&mut self, client: &Client, workers: &Workers) -> anyhow::Result<()> {
+        let Self { slot, commands, .. } = std::mem::take(self);
+        if commands.is_empty() {
+            return Ok(());
+        }
+        let request =
+            Request { slot, is_write: true, is_transaction: true, commands: &commands, ..Request::default() };
+        let reply = client.submit_request(request).await?.decode_reply().context("the reply is malformed")?;
+        let replies = reply.as_array().unwrap_or(std::slice::from_ref(&reply));
+        if let Some(message) = replies.iter().find_map(Reply::as_error) {
+            bail!("a write to slot {slot} failed: {}", String::from_utf8_lossy(message));
+        }
+        workers.record_bytes(commands.len()).await
+    }
+}

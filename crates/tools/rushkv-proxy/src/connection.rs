@@ -1,0 +1,548 @@
+//! The loop of one client connection: framing, backpressure and its share of the memory.
+
+use std::cell::Cell;
+use std::future::poll_fn;
+use std::io;
+use std::pin::{Pin, pin};
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use rushkv_client::ReplyAllowance;
+use rushkv_resp::limits::{MAX_REQUEST_BYTES, MAX_UNAUTHENTICATED_BYTES};
+use rushkv_resp::{ParsedRequest, RequestParser};
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::time::{Instant, Sleep, sleep, timeout};
+
+use super::blocking::{BlockingPhase, InputState};
+use super::budget::{MemoryAccount, Pressure, Usage};
+use super::input_monitor::{HALF_CLOSE_PERIOD, InputMonitor};
+use super::session::{Dispatch, Session};
+use super::socket::{CHUNK_BYTES, Socket};
+use super::tcp_state::TcpState;
+
+const AUTHENTICATION_TIMEOUT: Duration = Duration::from_secs(30);
+/// The longest wait for a reset, after a reply to a client whose input may have ended unnoticed.
+const RESET_TIMEOUT: Duration = Duration::from_secs(1);
+/// The interval at which a connection whose client is not reading checks whether its limits have risen.
+const PRESSURE_CHECK_INTERVAL: Duration = Duration::from_millis(100);
+/// The memory that is charged for each argument of an exclusive request, beside its bytes.
+const ARGUMENT_BYTES: usize = size_of::<&[u8]>();
+/// The size up to which a request, or the oldest reply, never waits for memory. Every connection may hold it at once.
+const SMALL_TRANSFER_BYTES: usize = 4 << 10;
+
+/// The limits at which a connection gets backpressure.
+#[derive(Clone, Copy)]
+struct Limits {
+    step_count: usize,
+    /// The limit for the requests in the pipeline, and that for their replies.
+    pipeline_bytes: usize,
+    output_bytes: usize,
+    /// The limit for unexecuted requests while the client is not reading.
+    blocked_input_bytes: usize,
+    read_bytes: usize,
+}
+
+impl Limits {
+    /// Many clients send a whole pipeline before they read, and would deadlock if the proxy stopped reading too.
+    const LOW_PRESSURE: Self = Self {
+        step_count: 1 << 16,
+        pipeline_bytes: 8 << 20,
+        output_bytes: 64 << 20,
+        blocked_input_bytes: 32 << 20,
+        read_bytes: CHUNK_BYTES,
+    };
+    const MODERATE_PRESSURE: Self = Self { step_count: 8192, output_bytes: 1 << 20, ..Self::LOW_PRESSURE };
+    const HIGH_PRESSURE: Self = Self {
+        step_count: 32,
+        pipeline_bytes: 16 << 10,
+        output_bytes: 16 << 10,
+        blocked_input_bytes: 0,
+        read_bytes: SMALL_TRANSFER_BYTES,
+    };
+    const UNAUTHENTICATED: Self = Self { output_bytes: MAX_UNAUTHENTICATED_BYTES, ..Self::HIGH_PRESSURE };
+}
+
+/// Why the execution of the input has stopped.
+#[derive(PartialEq, Eq)]
+enum Stop {
+    /// The rest of the input is at most a part of one request.
+    NeedsInput,
+    Backpressure,
+    /// This request runs alone, and the pipeline is empty.
+    Exclusive(ExclusiveRequest),
+}
+
+#[derive(PartialEq, Eq)]
+struct ExclusiveRequest {
+    frame: Vec<u8>,
+    argument_count: usize,
+    can_block: bool,
+}
+
+/// Closes a connection that stays unauthenticated.
+#[derive(Default)]
+struct AuthenticationTimer(Option<Pin<Box<Sleep>>>);
+
+impl AuthenticationTimer {
+    fn update_state(&mut self, is_authenticated: bool) {
+        let timer = self.0.take();
+        self.0 =
+            (!is_authenticated).then(|| timer.unwrap_or_else(|| Box::pin(sleep(AUTHENTICATION_TIMEOUT))));
+    }
+
+    fn check_timeout(&mut self, context: &mut Context<'_>) -> io::Result<()> {
+        match self.0.as_mut().map(|timer| timer.as_mut().poll(context)) {
+            Some(Poll::Ready(())) => Err(io::ErrorKind::TimedOut.into()),
+            _ => Ok(()),
+        }
+    }
+}
+
+struct Connection<Stream> {
+    /// Precedes `socket`, so that an aborted task also records a lost watch before the close.
+    session: Session,
+    socket: Socket<Stream>,
+    parser: RequestParser,
+    account: MemoryAccount,
+    /// Whether the connection may receive the rest of a large request, and is charged for it and its copy in advance.
+    has_input_grant: bool,
+    /// Whether the last attempt to read filled its buffer, so that the socket probably holds more requests.
+    has_unread_input: bool,
+    authentication_timer: AuthenticationTimer,
+    /// The last time at which the client was known to be connected.
+    confirmed_at: Instant,
+}
+
+/// Serves requests until the client has all replies and has disconnected, quit or violated the protocol.
+pub async fn serve_connection(
+    stream: impl AsyncRead + AsyncWrite + Unpin,
+    tcp_state: TcpState,
+    session: Session,
+    account: MemoryAccount,
+) -> io::Result<()> {
+    let (socket, parser) = (Socket::new(stream, tcp_state), RequestParser::default());
+    let mut connection = Connection {
+        socket,
+        parser,
+        session,
+        account,
+        has_input_grant: false,
+        has_unread_input: false,
+        authentication_timer: AuthenticationTimer::default(),
+        confirmed_at: Instant::now(),
+    };
+    let result = connection.serve_requests().await;
+    // This records the loss of an open watch, which must precede the reconnect that the close causes.
+    drop(connection.session);
+    result?;
+    connection.socket.close_stream().await
+}
+
+impl<Stream: AsyncRead + AsyncWrite + Unpin> Connection<Stream> {
+    async fn serve_requests(&mut self) -> io::Result<()> {
+        loop {
+            // The servers then work on the next batches while the replies to the previous ones are forwarded.
+            if self.session.requests.has_backlog() {
+                self.send_requests();
+                self.update_charge();
+                tokio::task::yield_now().await;
+            }
+            let (pressure, limits) = (self.account.get_pressure(), self.get_limits());
+            self.session.requests.collect_replies(&mut self.socket.output);
+            self.release_failed_slots()?;
+            let stop = self.execute_input(limits);
+            self.session.requests.metrics.finish_pass();
+            // A library that has not received the reply repeats its transaction without the watch.
+            if self.session.has_finished_watch() && !self.socket.tcp_state.has_input_ended()? {
+                self.session.watch_guard.withdraw_watch();
+            }
+            if let Stop::Exclusive(request) = stop {
+                // Boxing the rare path keeps the future of an idle connection small.
+                Box::pin(self.execute_exclusive_request(&request)).await?;
+                continue;
+            }
+            if !self.session.requests.failed_slots.is_empty()
+                && !self.session.requests.failed_slots.is_input_drained
+                && self.socket.input.get_bytes().is_empty()
+                && self.socket.tcp_state.count_unread_bytes()? == 0
+            {
+                // TLS may hold input that the kernel no longer counts.
+                if let Poll::Ready(1..) =
+                    poll_fn(|context| Poll::Ready(self.socket.poll_input(context))).await?
+                {
+                    continue;
+                }
+                self.session.requests.failed_slots.is_input_drained = true;
+            }
+            self.session.requests.set_reading_ahead(self.has_unread_input && stop == Stop::NeedsInput);
+            let has_reply_memory = self.send_requests();
+            let is_input_finished =
+                self.session.is_closing || (self.socket.input.is_closed && stop == Stop::NeedsInput);
+            if is_input_finished
+                && self.session.requests.is_empty()
+                && self.socket.output.get_byte_count() == 0
+            {
+                return Ok(());
+            }
+            let input_bytes = self.socket.input.get_bytes().len();
+            let is_request_large =
+                stop == Stop::NeedsInput && self.parser.get_expected_bytes() > SMALL_TRANSFER_BYTES;
+            self.has_input_grant = is_request_large && (self.has_input_grant || pressure < Pressure::High);
+            let has_input_memory = !is_request_large || self.has_input_grant;
+            let has_input_room = match stop {
+                Stop::NeedsInput => has_input_memory,
+                _ => self.socket.is_write_blocked && input_bytes < limits.blocked_input_bytes,
+            };
+            self.update_charge();
+            self.socket.max_read_bytes = if self.has_input_grant { CHUNK_BYTES } else { limits.read_bytes };
+            let should_read = has_input_room && !self.session.is_closing && !self.socket.input.is_closed;
+            let is_throttled = stop == Stop::Backpressure && pressure == Pressure::High;
+            let needs_memory = is_throttled || !has_reply_memory || !has_input_memory;
+            // Neither a call nor the client may wake this connection again.
+            let awaits_low_pressure =
+                pressure == Pressure::Moderate && self.socket.is_write_blocked && !has_input_room;
+            let is_idle = stop == Stop::NeedsInput && self.session.requests.is_empty();
+            self.wait_for_progress(should_read, needs_memory, awaits_low_pressure).await?;
+            if is_idle {
+                self.confirmed_at = Instant::now();
+            }
+        }
+    }
+
+    /// Lets the commands of the failed slots run again, if new input does not belong to the pipeline of the failure.
+    fn release_failed_slots(&mut self) -> io::Result<()> {
+        let requests = &mut self.session.requests;
+        if requests.failed_slots.is_input_drained && !self.socket.input.get_bytes().is_empty() {
+            let read_offset =
+                if requests.has_unreported_failure() { 0 } else { self.socket.estimate_read_offset()? };
+            requests.failed_slots.record_input(read_offset);
+        }
+        Ok(())
+    }
+
+    fn get_limits(&self) -> Limits {
+        match self.account.get_pressure() {
+            _ if !self.session.is_authenticated() => Limits::UNAUTHENTICATED,
+            Pressure::Low => Limits::LOW_PRESSURE,
+            Pressure::Moderate => Limits::MODERATE_PRESSURE,
+            Pressure::High => Limits::HIGH_PRESSURE,
+        }
+    }
+
+    /// Sends the calls whose replies have room. Returns false if the oldest request waits for spare memory.
+    fn send_requests(&mut self) -> bool {
+        let Limits { pipeline_bytes: total_bytes, output_bytes, .. } = self.get_limits();
+        let oldest_bytes = self.account.get_max_reply_bytes().max(SMALL_TRANSFER_BYTES);
+        self.socket.output.get_byte_count() >= output_bytes
+            || self.session.send_requests(ReplyAllowance { total_bytes, oldest_bytes })
+    }
+
+    /// Starts and removes complete requests.
+    fn execute_input(&mut self, limits: Limits) -> Stop {
+        let (session, input, mut offset) = (&mut self.session, self.socket.input.get_bytes(), 0);
+        let output = &mut self.socket.output;
+        let is_authenticated = session.is_authenticated();
+        self.parser.set_max_request_bytes(if is_authenticated {
+            MAX_REQUEST_BYTES
+        } else {
+            MAX_UNAUTHENTICATED_BYTES
+        });
+        let stop = loop {
+            if session.is_closing
+                || output.get_byte_count() >= limits.output_bytes
+                || session.requests.is_full(limits.step_count, limits.pipeline_bytes)
+            {
+                break Stop::Backpressure;
+            }
+            match self.parser.parse_request(&input[offset..]) {
+                Ok(ParsedRequest::Incomplete) => break Stop::NeedsInput,
+                Ok(ParsedRequest::Skipped { length }) => offset += length,
+                Ok(ParsedRequest::Request { length, frame }) => match session.dispatch_request(&frame) {
+                    Dispatch::Started => offset += length,
+                    Dispatch::Exclusive { .. } if !session.requests.is_empty() => break Stop::Backpressure,
+                    Dispatch::Exclusive { argument_count, can_block } => {
+                        offset += length;
+                        break Stop::Exclusive(ExclusiveRequest {
+                            frame: frame.into_owned(),
+                            argument_count,
+                            can_block,
+                        });
+                    }
+                },
+                Ok(ParsedRequest::Oversized { length, error }) => {
+                    session.refuse_request(error.into());
+                    offset += length;
+                }
+                Err(error) => {
+                    session.refuse_request(format!("ERR {error}").into());
+                    session.is_closing = true;
+                }
+            }
+            session.requests.collect_replies(output);
+        };
+        // A grant covers one request.
+        self.has_input_grant &= offset == 0;
+        self.socket.input.consume_bytes(offset);
+        stop
+    }
+
+    /// Executes a request that runs alone, and sends the earlier replies meanwhile.
+    async fn execute_exclusive_request(&mut self, request: &ExclusiveRequest) -> io::Result<()> {
+        self.authentication_timer.update_state(self.session.is_authenticated());
+        let request_bytes = request.frame.len() + request.argument_count * ARGUMENT_BYTES;
+        let session_bytes = self.session.get_transaction_bytes() + self.session.requests.get_memory_bytes();
+        if request.can_block {
+            self.confirm_client(request_bytes).await?;
+        }
+        let (input_state, phase) = (Cell::new(InputState::Open), Cell::new(BlockingPhase::Attempt));
+        let mut monitor = request.can_block.then(|| InputMonitor::new(self.confirmed_at));
+        let reply_offset = self.socket.output.get_end_offset();
+        let mut execution =
+            pin!(self.session.execute_exclusive_request(&request.frame, reply_offset, &input_state, &phase));
+        let reply = poll_fn(|context| {
+            self.authentication_timer.check_timeout(context)?;
+            _ = self.socket.poll_output(context)?;
+            let previous_phase = phase.get();
+            if let Some(monitor) = &mut monitor {
+                input_state.set(monitor.poll_state(
+                    context,
+                    &mut self.socket,
+                    previous_phase,
+                    &self.account,
+                )?);
+            }
+            let socket_bytes = self.socket.input.get_memory_bytes() + self.socket.output.get_byte_count();
+            let total_bytes = socket_bytes + session_bytes + request_bytes;
+            // Only a blocked command waits without a timeout.
+            let buffered_bytes = if request.can_block { total_bytes } else { socket_bytes };
+            self.account.set_charge(Usage { total_bytes, buffered_bytes });
+            let result = execution.as_mut().poll(context);
+            if phase.get() != previous_phase {
+                context.waker().wake_by_ref();
+            }
+            result.map(io::Result::Ok)
+        })
+        .await?;
+        if !reply.is_empty() {
+            self.socket.output.adopt_reply(reply);
+        }
+        drop(monitor);
+        // The writes behind a wait that has timed out must not run if the client has left during it.
+        if matches!(
+            (phase.get(), input_state.get()),
+            (BlockingPhase::Waiting, InputState::Unknown) | (_, InputState::Unreadable)
+        ) {
+            timeout(RESET_TIMEOUT, self.socket.confirm_delivery()).await.unwrap_or(Ok(()))?;
+        }
+        Ok(())
+    }
+
+    /// Renews an old `confirmed_at` before a blocking request of `request_bytes`. After the end of the input, only the
+    /// delivery of an earlier reply shows that the client is still connected.
+    async fn confirm_client(&mut self, request_bytes: usize) -> io::Result<()> {
+        if self.confirmed_at.elapsed() < HALF_CLOSE_PERIOD / 10 {
+            return Ok(());
+        }
+        if self.socket.input.is_closed || self.socket.tcp_state.has_input_ended()? {
+            let output_bytes @ 1.. = self.socket.output.get_byte_count() else { return Ok(()) };
+            let total_bytes = self.socket.input.get_memory_bytes()
+                + self.session.get_transaction_bytes()
+                + output_bytes
+                + request_bytes;
+            self.account.set_charge(Usage { total_bytes, buffered_bytes: total_bytes });
+            self.socket.confirm_delivery().await?;
+        }
+        self.confirmed_at = Instant::now();
+        Ok(())
+    }
+
+    fn update_charge(&self) {
+        let granted_bytes = if self.has_input_grant { 2 * self.parser.get_expected_bytes() } else { 0 };
+        let buffered_bytes = self.socket.input.get_memory_bytes().max(granted_bytes)
+            + self.socket.output.get_byte_count()
+            + self.session.get_transaction_bytes();
+        let total_bytes = buffered_bytes + self.session.requests.get_memory_bytes();
+        let buffered_bytes = if self.session.requests.has_calls() { buffered_bytes } else { total_bytes };
+        self.account.set_charge(Usage { total_bytes, buffered_bytes });
+    }
+
+    /// Waits until bytes have been transferred, a call has finished or, if `needs_memory`, there is spare memory. If
+    /// `awaits_low_pressure`, it waits for at most [`PRESSURE_CHECK_INTERVAL`].
+    async fn wait_for_progress(
+        &mut self,
+        should_read: bool,
+        needs_memory: bool,
+        awaits_low_pressure: bool,
+    ) -> io::Result<()> {
+        self.authentication_timer.update_state(self.session.is_authenticated());
+        let mut spare_memory = needs_memory.then(|| Box::pin(self.account.wait_for_spare_memory()));
+        let mut pressure_timer = awaits_low_pressure.then(|| Box::pin(sleep(PRESSURE_CHECK_INTERVAL)));
+        let mut read_bytes = 0;
+        poll_fn(|context| {
+            self.authentication_timer.check_timeout(context)?;
+            let mut has_progress = self.socket.poll_output(context)?.is_ready();
+            has_progress |= self.session.requests.poll_results(context).is_ready();
+            has_progress |= spare_memory.as_mut().is_some_and(|wait| wait.as_mut().poll(context).is_ready());
+            has_progress |=
+                pressure_timer.as_mut().is_some_and(|timer| timer.as_mut().poll(context).is_ready());
+            // The batches that have waited for more input must start if there is none.
+            has_progress |= std::mem::take(&mut self.has_unread_input);
+            if should_read && let Poll::Ready(size) = self.socket.poll_input(context)? {
+                (read_bytes, has_progress) = (size, true);
+            }
+            if has_progress { Poll::Ready(io::Result::Ok(())) } else { Poll::Pending }
+        })
+        .await?;
+        self.has_unread_input = read_bytes == CHUNK_BYTES;
+        // A long pipeline must not delay the other connections, or the sending of its own calls.
+        if self.has_unread_input {
+            tokio::task::yield_now().await;
+        }
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::rc::Rc;
+
+    use rushkv_client::ClientConfig;
+    use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, DuplexStream};
+    use tokio::task::LocalSet;
+
+    use super::super::{Backends, MemoryBudget, ThreadMetrics};
+    use super::*;
+    use rushkv_cli_support::frontend::Frontend;
+
+    /// Returns the client's end of an in-memory connection to a proxy that knows no server.
+    fn open_connection(requires_authentication: bool) -> DuplexStream {
+        open_connection_with(1, requires_authentication, Vec::new(), &MemoryBudget::new(256 << 20))
+    }
+
+    fn open_connection_with(
+        id: u64,
+        requires_authentication: bool,
+        servers: Vec<String>,
+        budget: &Rc<MemoryBudget>,
+    ) -> DuplexStream {
+        let (address, cluster) = (([127, 0, 0, 1], 0).into(), ClientConfig::new(servers));
+        let backends = Backends::new(&Frontend { address, cluster, tls: None, requires_authentication });
+        let session = Session::new(id, Rc::new(backends), Rc::new(ThreadMetrics::new(None)), false);
+        let (client, stream) = tokio::io::duplex(CHUNK_BYTES);
+        budget
+            .spawn_connection(id, |account| serve_connection(stream, TcpState::default(), session, account));
+        client
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn unauthenticated_connection_is_closed_after_30_seconds_despite_requests() {
+        let test = async {
+            let (mut client, start_time, mut replies) =
+                (open_connection(true), Instant::now(), String::new());
+            for _ in 0..2 {
+                sleep(Duration::from_secs(14)).await;
+                client.write_all(b"PING\r\n").await.unwrap();
+            }
+            timeout(Duration::from_secs(3600), client.read_to_string(&mut replies)).await.unwrap().unwrap();
+            assert_eq!(replies, "-NOAUTH Authentication required.\r\n".repeat(2));
+            assert_eq!(start_time.elapsed().as_secs(), 30);
+        };
+        LocalSet::new().run_until(test).await;
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn unauthenticated_connection_is_closed_while_its_passwords_are_being_verified() {
+        let test = async {
+            let silent_server = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+            let servers = vec![silent_server.local_addr().unwrap().to_string()];
+            let mut client = open_connection_with(1, true, servers, &MemoryBudget::new(256 << 20));
+            let start_time = Instant::now();
+            client.write_all(&b"AUTH a b\r\n".repeat(50)).await.unwrap();
+            client.read_to_end(&mut Vec::new()).await.unwrap();
+            assert_eq!(start_time.elapsed().as_secs(), 30);
+        };
+        LocalSet::new().run_until(test).await;
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn pipeline_of_a_client_that_does_not_read_continues_after_moderate_pressure() {
+        let test = async {
+            let budget = MemoryBudget::new(256 << 20);
+            budget.spawn_connection(2, |account| async move {
+                account.set_charge(Usage { total_bytes: 70 << 20, buffered_bytes: 0 });
+                sleep(Duration::from_secs(60)).await;
+            });
+            let (mut client, mut request) = (open_connection_with(1, false, Vec::new(), &budget), Vec::new());
+            rushkv_resp::encode_request(&mut request, &["ECHO", &"x".repeat(1 << 10)]);
+            // The connection's own buffers exceed a quarter of the budget.
+            let pipeline = request.repeat(80 << 10);
+            timeout(Duration::from_secs(120), client.write_all(&pipeline)).await.unwrap().unwrap();
+        };
+        LocalSet::new().run_until(test).await;
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn pipelines_behind_pops_that_have_not_blocked_get_backpressure() {
+        let test = async {
+            let silent_server = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+            let servers = vec![silent_server.local_addr().unwrap().to_string()];
+            let budget = MemoryBudget::new(256 << 20);
+            // Ten of these exceed the budget.
+            let pipeline = [&b"BLPOP jobs 0\r\n"[..], &b"PING\r\n".repeat(5 << 20)].concat();
+            let mut clients: Vec<_> =
+                (0..10).map(|id| open_connection_with(id, false, servers.clone(), &budget)).collect();
+            for client in &mut clients {
+                _ = timeout(Duration::from_millis(100), client.write_all(&pipeline)).await;
+            }
+            for client in &mut clients {
+                let mut reply = [0; 9];
+                client.read_exact(&mut reply).await.expect("the proxy has closed the connection");
+                assert_eq!(&reply, b"-TRYAGAIN");
+            }
+        };
+        LocalSet::new().run_until(test).await;
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn unexecuted_commands_behind_a_failed_one_of_their_slot_fail_too() {
+        let test = async {
+            let silent_server = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+            let servers = vec![silent_server.local_addr().unwrap().to_string()];
+            let mut client = tokio::io::BufReader::new(open_connection_with(
+                1,
+                false,
+                servers,
+                &MemoryBudget::new(256 << 20),
+            ));
+            let earlier_failure = "an earlier command";
+            for (pipeline, expected) in [
+                ("BLMOVE {a}1 {a}2 LEFT LEFT 0\r\nDEL {a}1\r\n", earlier_failure),
+                ("SET a 1\r\nTIME\r\nRESET\r\nDEL a\r\n", earlier_failure),
+                ("WATCH a\r\nMULTI\r\nSET a 1\r\nEXEC\r\n", "EXECABORT"),
+                ("DEL a\r\n", "timed out"),
+                ("BLPOP a 0\r\nDEL b\r\n", "timed out"),
+            ] {
+                client.write_all(pipeline.as_bytes()).await.unwrap();
+                let mut reply = String::new();
+                for _ in pipeline.lines() {
+                    reply.clear();
+                    client.read_line(&mut reply).await.unwrap();
+                }
+                assert!(reply.contains(expected), "{pipeline:?} ended with {reply:?}");
+            }
+        };
+        LocalSet::new().run_until(test).await;
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn authenticated_connection_has_no_timeout() {
+        let test = async {
+            let (mut client, mut reply) = (open_connection(false), [0; 7]);
+            sleep(2 * AUTHENTICATION_TIMEOUT).await;
+            client.write_all(b"PING\r\n").await.unwrap();
+            client.read_exact(&mut reply).await.unwrap();
+            assert_eq!(&reply, b"+PONG\r\n");
+        };
+        LocalSet::new().run_until(test).await;
+    }
+}

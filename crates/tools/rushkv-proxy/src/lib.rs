@@ -1,0 +1,280 @@
+//! `rushkv proxy`: a plain, non-cluster Redis endpoint on top of the native client.
+//!
+//! Any Redis library thereby gets exactly-once retry and fast failover. The proxy holds no permissions of
+//! its own: each user's commands travel on connections that are authenticated as that user, and the servers
+//! enforce the limits. Each thread runs its own native clients, so a request never crosses threads.
+
+#[macro_use]
+extern crate rushkv_cli_support;
+
+mod backends;
+mod blocking;
+mod budget;
+mod connection;
+mod failed_slots;
+mod fan_out;
+mod handshake;
+mod input_monitor;
+mod key_counts;
+mod keyspace;
+mod local;
+mod local_peer;
+mod lost_watches;
+mod metrics;
+mod multi_key;
+mod requests;
+mod scripts;
+mod session;
+mod socket;
+mod tcp_state;
+
+use std::num::NonZeroUsize;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use rushkv_cli_support::address::resolve_address;
+use rushkv_cli_support::frontend::{Frontend, FrontendOptions};
+use rushkv_cli_support::size::parse_size;
+use rushkv_client::{CallError, Client, ReadOptions, Request};
+use rushkv_commands::{Command, CommandError, execute_keyless_command};
+use rushkv_resp::{Reply, ReplyWriter};
+use rushkv_runtime::{
+    ACCEPT_RETRY_DELAY, CLIENT_LIMIT_REPLY, DescriptorReserve, LogWriter, bind_listener, compute_max_clients,
+    has_reserved_descriptor, raise_file_limit, serve_monitoring,
+};
+use socket2::{SockRef, TcpKeepalive};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::runtime::Builder;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
+
+use self::backends::Backends;
+use self::budget::MemoryBudget;
+use self::connection::serve_connection;
+pub use self::keyspace::Keyspace;
+use self::metrics::{SharedMetrics, ThreadMetrics, ThreadState};
+use self::session::Session;
+use self::tcp_state::TcpState;
+
+const MESSAGE_QUEUE_LENGTH: usize = 256;
+const CREDENTIAL_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+const REPORT_TIMEOUT: Duration = Duration::from_secs(1);
+/// An idle connection is probed after this time, which frees the connections of vanished clients.
+const KEEPALIVE_TIME: Duration = Duration::from_secs(60);
+/// A request and a reply of the maximum sizes must fit, with their copies.
+const MIN_THREAD_MEMORY_BYTES: u64 = 192 << 20;
+const UNEXPECTED_REPLY: &str = "ERR a server sent a reply of an unexpected type";
+
+type CommandResult<T = ()> = Result<T, CommandError>;
+
+/// The arguments of `rushkv proxy`.
+#[derive(clap::Args)]
+pub struct ProxyOptions {
+    #[command(flatten)]
+    frontend: FrontendOptions,
+    /// Split MSET and transactions without WATCH by slot instead of refusing them. They are then atomic
+    /// only within each slot. Caches need this, such as Django's `set_many`.
+    #[arg(long)]
+    allow_non_atomic: bool,
+    /// The number of threads.
+    #[arg(long, value_name = "N", default_value = "2")]
+    threads: NonZeroUsize,
+    /// The largest number of client connections.
+    #[arg(long, value_name = "N", default_value_t = 10_000)]
+    max_connections: u32,
+    /// The limit of each thread's buffers for requests and replies.
+    #[arg(long, value_name = "SIZE", default_value = "256MiB", value_parser = parse_size)]
+    thread_memory: u64,
+    /// Serve /metrics, /health and /ready over HTTP at this address, without authentication.
+    #[arg(long, value_name = "ADDR")]
+    metrics_listen: Option<String>,
+    #[command(flatten)]
+    reads: ReadOptions,
+}
+
+/// The parameters that all threads share.
+#[derive(Clone)]
+struct ProxySettings {
+    frontend: Frontend,
+    allows_non_atomic: bool,
+    thread_memory_bytes: usize,
+}
+
+struct AcceptedConnection {
+    stream: std::net::TcpStream,
+    id: u64,
+    permit: OwnedSemaphorePermit,
+}
+
+enum Message {
+    Connected(AcceptedConnection),
+    StateRequested(std::sync::mpsc::Sender<ThreadState>),
+}
+
+/// Runs the proxy until the process is stopped.
+pub fn run_proxy(options: &ProxyOptions) -> anyhow::Result<()> {
+    ensure!(
+        options.thread_memory >= MIN_THREAD_MEMORY_BYTES,
+        "--thread-memory is {} bytes, expected at least {}MiB",
+        options.thread_memory,
+        MIN_THREAD_MEMORY_BYTES >> 20
+    );
+    // A thread must not block on a full standard error.
+    LogWriter::install("warn", false)?;
+    let mut frontend = options.frontend.load_frontend()?;
+    options.reads.apply_options(&mut frontend.cluster.settings);
+    // The backpressure of the budget must start before the native client refuses calls.
+    let limits = &mut frontend.cluster.settings;
+    let factor = (options.thread_memory as usize).div_ceil(limits.max_request_bytes);
+    limits.max_call_count = limits.max_call_count.saturating_mul(factor);
+    limits.max_request_bytes = limits.max_request_bytes.saturating_mul(factor);
+    let settings = ProxySettings {
+        frontend,
+        allows_non_atomic: options.allow_non_atomic,
+        thread_memory_bytes: options.thread_memory as usize,
+    };
+    let file_limit = raise_file_limit();
+    let max_connection_count = compute_max_clients(file_limit).min(options.max_connections as usize);
+    if max_connection_count < options.max_connections as usize {
+        eprintln!("the limit of {file_limit} open files allows only {max_connection_count} connections");
+    }
+    let (listener, metrics) = (bind_listener(settings.frontend.address)?, SharedMetrics::new());
+    let mut senders = Vec::new();
+    for thread_index in 0..options.threads.get() {
+        let (sender, receiver) = mpsc::channel(MESSAGE_QUEUE_LENGTH);
+        let (runtime, settings) = (Builder::new_current_thread().enable_all().build()?, settings.clone());
+        let metrics = ThreadMetrics::new(options.metrics_listen.is_some().then(|| metrics.clone()));
+        std::thread::Builder::new().name(format!("proxy-{thread_index}")).spawn(move || {
+            tokio::task::LocalSet::new().block_on(&runtime, serve_connections(settings, metrics, receiver))
+        })?;
+        senders.push(sender);
+    }
+    if let Some(address) = &options.metrics_listen {
+        let (senders, metrics) = (senders.clone(), metrics.clone());
+        serve_monitoring(bind_listener(resolve_address(address)?)?, move || {
+            let threads = senders.iter().map(fetch_thread_state).collect::<Option<Vec<_>>>()?;
+            Some(metrics.build_report(&threads, max_connection_count))
+        })?;
+    }
+    let runtime = Builder::new_current_thread().enable_all().build()?;
+    runtime.block_on(async {
+        let listener = TcpListener::from_std(listener)?;
+        accept_connections(listener, &senders, max_connection_count, &metrics).await
+    })
+}
+
+/// Returns `None` if the thread does not answer within [`REPORT_TIMEOUT`].
+fn fetch_thread_state(thread: &mpsc::Sender<Message>) -> Option<ThreadState> {
+    let (sender, receiver) = std::sync::mpsc::channel();
+    thread.try_send(Message::StateRequested(sender)).ok()?;
+    receiver.recv_timeout(REPORT_TIMEOUT).ok()
+}
+
+/// Hands accepted connections to the threads in turn.
+async fn accept_connections(
+    listener: TcpListener,
+    senders: &[mpsc::Sender<Message>],
+    max_connection_count: usize,
+    metrics: &SharedMetrics,
+) -> anyhow::Result<()> {
+    let (permits, mut reserve) =
+        (Arc::new(Semaphore::new(max_connection_count)), DescriptorReserve::new(&listener));
+    println!("proxy listening on {}", listener.local_addr()?);
+    for (sender, id) in senders.iter().cycle().zip(1..) {
+        let accept_stream = async { listener.accept().await?.0.into_std() };
+        match accept_stream.await.map(|stream| (stream, permits.clone().try_acquire_owned())) {
+            Ok((stream, Ok(permit))) if !has_reserved_descriptor(&stream) => {
+                let message = Message::Connected(AcceptedConnection { stream, id, permit });
+                sender.send(message).await.ok().context("a thread ended")?;
+                continue;
+            }
+            // The connection is closed whether or not the message fits.
+            Ok((mut stream, _)) => _ = std::io::Write::write(&mut stream, CLIENT_LIMIT_REPLY),
+            Err(error) => {
+                if reserve.refuse_connection(&listener, error, CLIENT_LIMIT_REPLY).is_err() {
+                    tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
+                    continue;
+                }
+            }
+        }
+        metrics.refused_connection_count.fetch_add(1, Ordering::Relaxed);
+    }
+    Ok(())
+}
+
+async fn serve_connections(
+    settings: ProxySettings,
+    metrics: ThreadMetrics,
+    mut receiver: mpsc::Receiver<Message>,
+) {
+    let (backends, metrics) = (Rc::new(Backends::new(&settings.frontend)), Rc::new(metrics));
+    let budget = MemoryBudget::new(settings.thread_memory_bytes);
+    tokio::task::spawn_local(close_revoked_connections(backends.clone(), budget.clone()));
+    while let Some(message) = receiver.recv().await {
+        let AcceptedConnection { stream, id, permit } = match message {
+            Message::Connected(connection) => connection,
+            Message::StateRequested(sender) => {
+                _ = sender.send(budget.describe_thread(&backends));
+                continue;
+            }
+        };
+        let session = Session::new(id, backends.clone(), metrics.clone(), settings.allows_non_atomic);
+        let tls = settings.frontend.tls.clone();
+        // An error concerns only this connection, and ends it.
+        budget.spawn_connection(id, |account| async move {
+            let _permit = permit;
+            stream.set_nodelay(true)?;
+            SockRef::from(&stream).set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE_TIME))?;
+            let (tcp_state, stream) = (TcpState::new(&stream), TcpStream::from_std(stream)?);
+            let Some(tls) = tls else { return serve_connection(stream, tcp_state, session, account).await };
+            // Boxing keeps the future of a plaintext connection small.
+            Box::pin(async {
+                let stream = handshake::accept_tls(&tls, stream).await?;
+                serve_connection(stream, tcp_state, session, account).await
+            })
+            .await
+        });
+    }
+}
+
+/// Closes the connections of users whom the servers no longer accept, as the servers do with their own.
+async fn close_revoked_connections(backends: Rc<Backends>, budget: Rc<MemoryBudget>) {
+    loop {
+        tokio::time::sleep(CREDENTIAL_CHECK_INTERVAL).await;
+        backends.check_credentials().into_iter().for_each(|id| budget.close_connection(id));
+    }
+}
+
+/// Returns the error reply for a failed call. Only a call that was not applied gets a retryable code.
+fn convert_call_error(error: CallError) -> CommandError {
+    use rushkv_client::Cause::{Abandoned, Refused, TooLarge};
+    match error {
+        CallError::NotApplied(Refused(message)) => message.into(),
+        CallError::NotApplied(Abandoned) => blocking::INPUT_ENDED_ERROR.into(),
+        CallError::NotApplied(cause @ TooLarge { .. }) => format!("ERR {cause}").into(),
+        CallError::NotApplied(cause) => format!("TRYAGAIN {cause}").into(),
+        CallError::Uncertain(cause) => format!("UNCERTAIN {cause}").into(),
+    }
+}
+
+/// Executes a command without keys other than `TIME`, which only a server answers: its clock decides when keys expire.
+fn write_constant_reply(command: Command<'_>, writer: &mut ReplyWriter<'_>) {
+    execute_keyless_command(command, 0, writer);
+}
+
+/// Starts `request` at once. The future decodes its reply, and turns an error reply into an error.
+fn fetch_reply(
+    client: &Client,
+    request: Request<'_>,
+) -> impl Future<Output = CommandResult<Reply<'static>>> + use<> {
+    let call = client.submit_request(request);
+    async move {
+        let response = call.await.map_err(convert_call_error)?;
+        match response.decode_reply().ok_or(UNEXPECTED_REPLY)? {
+            Reply::Error(message) => Err(String::from_utf8_lossy(&message).into_owned().into()),
+            reply => Ok(reply),
+        }
+    }
+}

@@ -1,0 +1,89 @@
+//! The RushKV command line.
+
+#[macro_use]
+extern crate rushkv_cli_support;
+
+mod chaos;
+mod credentials;
+mod dev;
+mod node;
+mod sim;
+
+use std::process::ExitCode;
+
+use clap::{CommandFactory, Parser, Subcommand};
+use rushkv_cli_support::{frontend, output, reload};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// A durable, partitioned key-value store that speaks the Redis Cluster protocol.
+#[derive(Parser)]
+#[command(name = "rushkv", version)]
+struct Arguments {
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Runs a whole cluster on this machine.
+    Dev(dev::DevOptions),
+    /// Runs one storage server.
+    Server(node::server::ServerOptions),
+    /// Runs one manager.
+    Manager(node::manager::ManagerOptions),
+    /// Serves a plain, non-cluster Redis endpoint with exactly-once retry across failovers.
+    Proxy(rushkv_proxy::ProxyOptions),
+    /// Creates, inspects and changes a cluster.
+    Admin(rushkv_admin::AdminArguments),
+    /// Copies the data of Redis or Valkey into an empty cluster, from RDB files or live.
+    Import(rushkv_import::ImportOptions),
+    /// Serves a read-only web page with the state of a cluster.
+    StatusPage(frontend::FrontendOptions),
+    /// Generates open-loop load, validates every reply, and reports latency and outages.
+    Bench(Box<rushkv_bench::BenchArguments>),
+    /// Injects faults into real processes under load, and checks the recorded history.
+    Chaos(Box<chaos::ChaosArguments>),
+    /// Runs a whole cluster under faults on virtual time, and checks the promises.
+    Sim(sim::SimArguments),
+    /// Generates certificates, secrets and users.
+    #[command(subcommand)]
+    Credentials(credentials::CredentialsCommand),
+}
+
+fn run_command(command: Command) -> anyhow::Result<()> {
+    if matches!(
+        command,
+        Command::Server(_) | Command::Manager(_) | Command::Proxy(_) | Command::StatusPage(_)
+    ) {
+        reload::catch_reload_signal()?;
+    }
+    match command {
+        Command::Dev(options) => dev::run_dev(&options),
+        Command::Server(options) => node::server::run_server(&options),
+        Command::Manager(options) => node::manager::run_manager(&options),
+        Command::Proxy(options) => rushkv_proxy::run_proxy(&options),
+        Command::Admin(arguments) => rushkv_admin::run_admin(arguments),
+        Command::Import(options) => rushkv_import::run_import(options),
+        Command::StatusPage(options) => rushkv_admin::status_page::run_status_page(&options),
+        Command::Bench(arguments) => rushkv_bench::run_bench(*arguments),
+        Command::Chaos(arguments) => chaos::run_command(&arguments),
+        Command::Sim(arguments) => sim::run_command(&arguments),
+        Command::Credentials(command) => credentials::run_credentials(command),
+    }
+}
+
+fn main() -> ExitCode {
+    rushkv_commands::install_panic_hook();
+    let arguments =
+        node::config_file::expand_config_file(&Arguments::command(), std::env::args_os().collect());
+    let result = arguments.and_then(|arguments| run_command(Arguments::parse_from(arguments).command));
+    match result.and_then(|()| output::check_output()) {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) => {
+            eprintln!("error: {error:#}");
+            ExitCode::FAILURE
+        }
+    }
+}
