@@ -16,6 +16,7 @@ use super::budget::{
 use super::cache::Script;
 use super::conversion::{ResultWriter, append_argument, convert_reply, convert_strings};
 use super::interpreter::Interpreter;
+use super::json_settings::Settings;
 use super::key_scope::KeyScope;
 use crate::command::{Command, resolve_command};
 use crate::context::Context;
@@ -40,6 +41,8 @@ const MIN_SPECULATIVE_INSTRUCTIONS: u64 = 32_768;
 pub(super) const PROTOCOL_MARKER: LightUserData = LightUserData(std::ptr::without_provenance_mut(1));
 /// Another such value. A call with it, a table and a count takes its arguments from that table.
 pub(super) const ARGUMENT_TABLE_MARKER: LightUserData = LightUserData(std::ptr::without_provenance_mut(2));
+/// A third such value. A call with it and a command is `redis.acl_check_cmd`.
+pub(super) const PERMISSION_MARKER: LightUserData = LightUserData(std::ptr::without_provenance_mut(3));
 
 /// What the calls of a script may do.
 #[derive(Clone, Copy)]
@@ -85,6 +88,18 @@ impl CallPermissions<'_> {
             }
         }
         Ok(command)
+    }
+
+    /// Returns whether the script's user may run the command in `arguments`. Only the script's own permissions are known
+    /// here, so a command that those exclude for a reason other than its keys is refused.
+    fn is_call_permitted(&self, arguments: &[&[u8]]) -> std::result::Result<bool, CommandError> {
+        let command = resolve_command(arguments)?;
+        if !command.spec.is_executable() || (command.is_write() && !self.may_write) {
+            return Err(CommandError::new_refusal(
+                "ERR redis.acl_check_cmd supports only the commands that the script could call",
+            ));
+        }
+        Ok(command.get_keys().iter().all(|key| is_key_permitted(self.key_prefixes, key)))
     }
 }
 
@@ -140,6 +155,7 @@ impl Session<'_> {
             (Vec::new(), MutationBuffer::default(), RequestOptions::default());
         let (view, mut random) = (context.view, Random::new(context.environment.seed));
         interpreter.random.set_seed(random.draw_u64());
+        *interpreter.json_settings.lock_settings() = Settings::default();
         let writer = ReplyWriter::new(&mut reply, Protocol::Resp2);
         let session = RefCell::new(Session {
             view,
@@ -200,8 +216,33 @@ impl Session<'_> {
             [Value::LightUserData(ARGUMENT_TABLE_MARKER), Value::Table(table), Value::Integer(count)] => {
                 self.execute_values(lua, (1..=*count).map(|index| table.raw_get::<Value>(index)))
             }
+            [Value::LightUserData(PERMISSION_MARKER), values @ ..] => self.check_permission(values),
             _ => self.execute_values(lua, values.iter().map(Ok)),
         }
+    }
+
+    /// Implements `redis.acl_check_cmd`.
+    fn check_permission(&mut self, values: &[Value]) -> mlua::Result<Value> {
+        let (mut words, mut byte_count) = (vec![Vec::new(); values.len().max(1)], 0);
+        for (word, value) in words.iter_mut().zip(values) {
+            append_argument(word, value).map_err(mlua::Error::external)?;
+            byte_count += word.len();
+            self.check_request_size(byte_count)?;
+        }
+        let argument_count = INSTRUCTIONS_PER_ARGUMENT * words.len() as u64;
+        self.budget.charge_instructions(
+            INSTRUCTIONS_PER_CALL + argument_count + (byte_count / BYTES_PER_INSTRUCTION) as u64,
+        )?;
+        let arguments: Arguments<'_> = words.iter().map(Vec::as_slice).collect();
+        self.permissions
+            .is_call_permitted(&arguments)
+            .map(Value::Boolean)
+            .map_err(|error| self.raise_error(error))
+    }
+
+    /// Returns `error` as a Lua error, which the script can catch unless it is a refusal.
+    fn raise_error(&mut self, error: CommandError) -> mlua::Error {
+        if error.is_refusal { self.abort_run(Abort::Refused(error)) } else { mlua::Error::external(error) }
     }
 
     fn execute_values(
@@ -220,10 +261,7 @@ impl Session<'_> {
         let mut start = 0;
         let arguments: Arguments<'_> =
             ends.iter().map(|&end| &bytes[std::mem::replace(&mut start, end)..end]).collect();
-        let command = self.permissions.resolve_call(&arguments).map_err(|error| match error.is_refusal {
-            true => self.abort_run(Abort::Refused(error)),
-            false => mlua::Error::external(error),
-        })?;
+        let command = self.permissions.resolve_call(&arguments).map_err(|error| self.raise_error(error))?;
         let result = self.execute_call(lua, command, bytes.len());
         drop(arguments);
         self.argument_bytes = bytes;

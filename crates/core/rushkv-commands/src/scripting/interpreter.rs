@@ -7,6 +7,7 @@ use mlua::{Function, Lua, LuaOptions, RegistryKey, StdLib, Table, Value};
 
 use super::budget::{Budget, INSTRUCTIONS_PER_TICK, Stop};
 use super::cache::{Digest, Script};
+use super::json_settings::SharedSettings;
 use super::libraries::{RandomState, create_native_functions};
 use crate::error::CommandError;
 
@@ -26,6 +27,7 @@ pub(super) struct Interpreter {
     pub(super) lua: Lua,
     pub(super) budget: Budget,
     pub(super) random: RandomState,
+    pub(super) json_settings: SharedSettings,
     /// Takes a compiled script, `redis.call`, `KEYS`, `ARGV`, and whether to pack long argument lists into tables.
     /// Returns the result, or else an error message, and whether `redis.setresp` has selected RESP3.
     pub(super) runner: Function,
@@ -43,7 +45,8 @@ impl Interpreter {
         let lua = Lua::new_with(StdLib::TABLE | StdLib::STRING | StdLib::MATH, LuaOptions::default())?;
         lua.gc_stop();
         let (budget, random) = (Budget::default(), RandomState::default());
-        let native = create_native_functions(&lua, &budget, &random)?;
+        let json_settings = SharedSettings::default();
+        let native = create_native_functions(&lua, &budget, &random, &json_settings)?;
         let error_budget = budget.clone();
         native.set(
             "describe_error",
@@ -56,6 +59,7 @@ impl Interpreter {
             lua,
             budget,
             random,
+            json_settings,
             runner,
             environment,
             compiled_scripts: BTreeMap::new(),

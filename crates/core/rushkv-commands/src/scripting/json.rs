@@ -1,42 +1,56 @@
-//! `cjson`, with the default settings of Lua CJSON.
+//! `cjson`, which follows Lua CJSON.
 
 use std::cell::Cell;
 use std::fmt;
 use std::io::Write;
 
-use mlua::{Error, Lua, LuaString, Table, Value};
+use mlua::{Error, Function, Lua, LuaString, Table, Value};
 use serde::de::{self, DeserializeSeed, MapAccess, SeqAccess, Visitor};
 
 use super::budget::Budget;
 use super::conversion::{check_excess_nesting, get_number, get_type_name, refuse_nesting};
+use super::json_settings::{InvalidNumbers, MAX_PRECISION, Settings, SharedSettings, add_functions};
 use super::lenient_json::{extract_structure, read_scalar};
 use super::libraries::MAX_NESTING_DEPTH;
 
-/// An array may have holes if its length is at most this, or at most twice its number of items.
-const MAX_SPARSE_LENGTH: u64 = 10;
+/// A table whose metatable has this field is encoded as an array even if it is empty.
+const ARRAY_FIELD: &str = "__is_cjson_array";
+/// The cost of `cjson.new`.
+const INSTRUCTIONS_PER_LIBRARY: u64 = 4_096;
 
-pub(super) fn create_library(lua: &Lua, budget: &Budget) -> mlua::Result<Table> {
-    let [encoding_budget, decoding_budget] = [budget.clone(), budget.clone()];
+pub(super) fn create_library(lua: &Lua, budget: &Budget, settings: &SharedSettings) -> mlua::Result<Table> {
+    let [encoding_budget, decoding_budget, library_budget] = [budget.clone(), budget.clone(), budget.clone()];
+    let [encoding_settings, decoding_settings] = [settings.clone(), settings.clone()];
     let encode_value = move |lua: &Lua, value: Value| {
-        let mut encoder = Encoder { lua, budget: &encoding_budget, output: Vec::new() };
+        let settings = *encoding_settings.lock_settings();
+        let mut encoder = Encoder { lua, budget: &encoding_budget, settings, output: Vec::new() };
         encoder.write_value(&value, 0)?;
         lua.create_string(encoder.output)
     };
     let decode_text = move |lua: &Lua, text: LuaString| {
         let (bytes, budget) = (text.as_bytes(), &decoding_budget);
         budget.charge_instructions(bytes.len() as u64 / 2)?;
-        parse_json(lua, budget, &bytes, None)?.or_else(|error| {
+        let settings = &{ *decoding_settings.lock_settings() };
+        parse_json(lua, budget, settings, &bytes, None)?.or_else(|error| {
             budget.charge_instructions(bytes.len() as u64)?;
             let structure =
                 extract_structure(&bytes).ok_or_else(|| Error::runtime(format!("invalid JSON: {error}")))?;
-            parse_json(lua, budget, &structure, Some(&bytes))?
+            parse_json(lua, budget, settings, &structure, Some(&bytes))?
                 .map_err(|_| refuse_nesting(MAX_NESTING_DEPTH - 1, budget))
         })
     };
     let library = lua.create_table()?;
     library.set("encode", lua.create_function(encode_value)?)?;
     library.set("decode", lua.create_function(decode_text)?)?;
+    let create_copy = move |lua: &Lua, ()| {
+        library_budget.charge_instructions(INSTRUCTIONS_PER_LIBRARY)?;
+        create_library(lua, &library_budget, &SharedSettings::default())
+    };
+    library.set("new", lua.create_function(create_copy)?)?;
     library.set("null", Value::NULL)?;
+    library.set("_NAME", "cjson")?;
+    library.set("_VERSION", "2.1.0")?;
+    add_functions(lua, &library, budget, settings)?;
     Ok(library)
 }
 
@@ -44,13 +58,21 @@ pub(super) fn create_library(lua: &Lua, budget: &Budget) -> mlua::Result<Table> 
 fn parse_json(
     lua: &Lua,
     budget: &Budget,
+    settings: &Settings,
     json: &[u8],
     lenient_text: Option<&[u8]>,
 ) -> mlua::Result<serde_json::Result<Value>> {
     let (mut deserializer, mut lua_error) = (serde_json::Deserializer::from_slice(json), None);
     let lenient_text = lenient_text.map(Cell::new);
-    let value = Decoder { lua, budget, lua_error: &mut lua_error, lenient_text: lenient_text.as_ref() }
-        .deserialize(&mut deserializer);
+    let value = Decoder {
+        lua,
+        budget,
+        settings,
+        depth: 0,
+        lua_error: &mut lua_error,
+        lenient_text: lenient_text.as_ref(),
+    }
+    .deserialize(&mut deserializer);
     lua_error.map_or_else(|| Ok(value.and_then(|value| deserializer.end().map(|()| value))), Err)
 }
 
@@ -61,6 +83,7 @@ fn refuse_value(value: &Value, reason: &str) -> Error {
 struct Encoder<'a> {
     lua: &'a Lua,
     budget: &'a Budget,
+    settings: Settings,
     output: Vec<u8>,
 }
 
@@ -70,26 +93,40 @@ impl Encoder<'_> {
         match value {
             Value::Nil | Value::LightUserData(_) => self.output.extend_from_slice(b"null"),
             Value::Boolean(value) => write!(self.output, "{value}")?,
-            Value::Integer(number) if number.unsigned_abs() < 100_000_000_000_000 => {
+            Value::Integer(number) if number.unsigned_abs() < 10u64.pow(self.settings.precision as u32) => {
                 write!(self.output, "{number}")?
             }
-            Value::Number(number) if !number.is_finite() => {
-                return Err(refuse_value(value, "must not be NaN or Inf"));
-            }
-            // Both Lua and Lua CJSON print 14 significant digits.
+            Value::Number(number) if !number.is_finite() => match self.settings.invalid_numbers {
+                InvalidNumbers::Error => return Err(refuse_value(value, "must not be NaN or Inf")),
+                InvalidNumbers::Null => self.output.extend_from_slice(b"null"),
+                InvalidNumbers::Literal if number.is_nan() => self.output.extend_from_slice(b"nan"),
+                InvalidNumbers::Literal => write!(self.output, "{number}")?,
+            },
             Value::Integer(_) | Value::Number(_) => {
-                let text = self.lua.coerce_string(value.clone())?.expect("a number has a text");
+                let text = self.format_number(value)?;
                 self.output.extend_from_slice(&text.as_bytes());
             }
             Value::String(text) => self.write_string(&text.as_bytes())?,
-            Value::Table(table) if depth == MAX_NESTING_DEPTH => {
-                check_excess_nesting(self.lua, table, depth, self.budget)?;
+            Value::Table(table)
+                if depth == MAX_NESTING_DEPTH.min(self.settings.max_encoding_depth as usize) =>
+            {
+                if depth < self.settings.max_encoding_depth as usize {
+                    check_excess_nesting(self.lua, table, depth, self.budget)?;
+                }
                 return Err(Error::runtime(format!("Cannot serialise, excessive nesting ({})", depth + 1)));
             }
             Value::Table(table) => self.write_table(table, depth + 1)?,
             _ => return Err(refuse_value(value, "type not supported")),
         }
         self.budget.charge_encoding(old_bytes, self.output.len())
+    }
+
+    fn format_number(&self, number: &Value) -> mlua::Result<LuaString> {
+        if self.settings.precision == MAX_PRECISION {
+            return Ok(self.lua.coerce_string(number.clone())?.expect("a number has a text"));
+        }
+        let format_text: Function = self.lua.globals().get::<Table>("string")?.get("format")?;
+        format_text.call((format!("%.{}g", self.settings.precision), number))
     }
 
     fn write_string(&mut self, text: &[u8]) -> mlua::Result<()> {
@@ -107,11 +144,18 @@ impl Encoder<'_> {
     }
 
     fn write_table(&mut self, table: &Table, depth: usize) -> mlua::Result<()> {
-        let Some((length @ 1.., item_count)) = measure_array(table)? else {
-            return self.write_object(table, depth);
+        let (length, item_count) = match measure_array(table)? {
+            Some((0, _)) if is_marked_array(table)? => return Ok(self.output.write_all(b"[]")?),
+            // Lua CJSON keeps an index in an `int`.
+            Some((length @ 1..=0x7fff_ffff, item_count)) => (length, item_count),
+            _ => return self.write_object(table, depth),
         };
-        if length > MAX_SPARSE_LENGTH.max(2 * item_count) {
-            return Err(Error::runtime("Cannot serialise table: excessively sparse array"));
+        let Settings { sparse_ratio, safe_sparse_length, converts_sparse_arrays, .. } = self.settings;
+        if sparse_ratio > 0 && length > safe_sparse_length.max(sparse_ratio * item_count) {
+            return match converts_sparse_arrays {
+                true => self.write_object(table, depth),
+                false => Err(Error::runtime("Cannot serialise table: excessively sparse array")),
+            };
         }
         for index in 1..=length {
             self.output.push(if index == 1 { b'[' } else { b',' });
@@ -140,6 +184,10 @@ impl Encoder<'_> {
     }
 }
 
+fn is_marked_array(table: &Table) -> mlua::Result<bool> {
+    table.metatable().map_or(Ok(false), |metatable| metatable.raw_get(ARRAY_FIELD))
+}
+
 /// Returns the highest key and the number of keys of `table`, if all of them are positive integers.
 pub(super) fn measure_array(table: &Table) -> mlua::Result<Option<(u64, u64)>> {
     let mut measures = Some((0u64, 0));
@@ -156,6 +204,9 @@ pub(super) fn measure_array(table: &Table) -> mlua::Result<Option<(u64, u64)>> {
 struct Decoder<'a, 't> {
     lua: &'a Lua,
     budget: &'a Budget,
+    settings: &'a Settings,
+    /// The number of tables around the next value.
+    depth: u64,
     /// The failure of Lua that ended the decoding. The error type of the parser cannot carry it.
     lua_error: &'a mut Option<Error>,
     /// The unread part of the text whose structure is being decoded.
@@ -179,7 +230,21 @@ impl<'t> Decoder<'_, 't> {
     }
 
     fn borrow_decoder(&mut self) -> Decoder<'_, 't> {
-        Decoder { lua_error: self.lua_error, ..*self }
+        Decoder { lua_error: self.lua_error, depth: self.depth + 1, ..*self }
+    }
+
+    fn create_table(&self, is_array: bool) -> mlua::Result<Table> {
+        if self.depth == self.settings.max_decoding_depth {
+            return Err(Error::runtime(format!(
+                "Found too many nested data structures ({})",
+                self.depth + 1
+            )));
+        }
+        let table = self.lua.create_table()?;
+        if is_array && self.settings.marks_arrays {
+            table.set_metatable(Some(self.lua.create_table_from([(ARRAY_FIELD, true)])?))?;
+        }
+        Ok(table)
     }
 }
 
@@ -224,7 +289,7 @@ impl<'de> Visitor<'de> for Decoder<'_, '_> {
     }
 
     fn visit_seq<A: SeqAccess<'de>>(mut self, mut items: A) -> Result<Value, A::Error> {
-        let table = self.check_result(self.lua.create_table())?;
+        let table = self.check_result(self.create_table(true))?;
         while let Some(item) = items.next_element_seed(self.borrow_decoder())? {
             self.check_result(table.raw_push(item))?;
         }
@@ -232,7 +297,7 @@ impl<'de> Visitor<'de> for Decoder<'_, '_> {
     }
 
     fn visit_map<A: MapAccess<'de>>(mut self, mut pairs: A) -> Result<Value, A::Error> {
-        let table = self.check_result(self.lua.create_table())?;
+        let table = self.check_result(self.create_table(false))?;
         while let Some(key) = pairs.next_key_seed(self.borrow_decoder())? {
             let value = pairs.next_value_seed(self.borrow_decoder())?;
             self.check_result(table.raw_set(key, value))?;

@@ -7,7 +7,8 @@ use rushkv_types::Random;
 
 use super::budget::Budget;
 use super::cache::compute_digest;
-use super::calls::{ARGUMENT_TABLE_MARKER, PROTOCOL_MARKER};
+use super::calls::{ARGUMENT_TABLE_MARKER, PERMISSION_MARKER, PROTOCOL_MARKER};
+use super::json_settings::SharedSettings;
 use super::{json, msgpack, patterns};
 
 /// The deepest nesting that `cjson` and `cmsgpack` encode or decode.
@@ -53,6 +54,7 @@ pub(super) fn create_native_functions(
     lua: &Lua,
     budget: &Budget,
     random: &RandomState,
+    json_settings: &SharedSettings,
 ) -> mlua::Result<Table> {
     let native = lua.create_table()?;
     let [plain_budget, digest_budget, refusal_budget] = [budget.clone(), budget.clone(), budget.clone()];
@@ -78,8 +80,9 @@ pub(super) fn create_native_functions(
     native.set("randomseed", lua.create_function(set_seed)?)?;
     native.set("charge_pattern", patterns::create_charge_function(lua, budget.clone())?)?;
     native.set("protocol_marker", PROTOCOL_MARKER)?;
+    native.set("permission_marker", PERMISSION_MARKER)?;
     native.set("argument_table_marker", ARGUMENT_TABLE_MARKER)?;
-    native.set("cjson", json::create_library(lua, budget)?)?;
+    native.set("cjson", json::create_library(lua, budget, json_settings)?)?;
     native.set("cmsgpack", msgpack::create_library(lua, budget)?)?;
     native.set("bit", create_bit_library(lua)?)?;
     Ok(native)

@@ -10,6 +10,7 @@ mod calls;
 mod conversion;
 mod interpreter;
 mod json;
+mod json_settings;
 mod key_scope;
 mod lenient_json;
 mod libraries;

@@ -1,4 +1,4 @@
-//! `cmsgpack`: `pack` and `unpack`.
+//! `cmsgpack`: `pack` and the `unpack` functions.
 
 use mlua::{Error, Lua, LuaString, MultiValue, Table, Value, Variadic};
 use rmp::{Marker, decode, encode};
@@ -12,24 +12,57 @@ use super::libraries::MAX_NESTING_DEPTH;
 const MAX_PACKED_DEPTH: usize = 16;
 
 pub(super) fn create_library(lua: &Lua, budget: &Budget) -> mlua::Result<Table> {
-    let [packing_budget, unpacking_budget] = [budget.clone(), budget.clone()];
+    let [packing_budget, all_budget, one_budget, limit_budget] = std::array::from_fn(|_| budget.clone());
     let pack_values = move |lua: &Lua, values: Variadic<Value>| {
         let mut output = Vec::new();
         values.iter().try_for_each(|value| pack_value(&mut output, value, 0, &packing_budget))?;
         lua.create_string(output)
     };
-    let unpack_values = move |lua: &Lua, text: LuaString| {
-        let bytes = text.as_bytes();
-        let mut input = &*bytes;
-        std::iter::from_fn(|| {
-            (!input.is_empty()).then(|| unpack_value(lua, &mut input, 0, &unpacking_budget))
-        })
-        .collect::<mlua::Result<MultiValue>>()
+    let unpack_all = move |lua: &Lua, text| unpack_values(lua, &text, (0, 0), &all_budget);
+    let unpack_one = move |lua: &Lua, (text, offset): (LuaString, Option<f64>)| {
+        unpack_values(lua, &text, (offset.unwrap_or(0.0) as i64, 1), &one_budget)
+    };
+    let unpack_limit = move |lua: &Lua, (text, limit, offset): (LuaString, f64, Option<f64>)| {
+        unpack_values(lua, &text, (offset.unwrap_or(0.0) as i64, limit as i64), &limit_budget)
     };
     let library = lua.create_table()?;
     library.set("pack", lua.create_function(pack_values)?)?;
-    library.set("unpack", lua.create_function(unpack_values)?)?;
+    library.set("unpack", lua.create_function(unpack_all)?)?;
+    library.set("unpack_one", lua.create_function(unpack_one)?)?;
+    library.set("unpack_limit", lua.create_function(unpack_limit)?)?;
     Ok(library)
+}
+
+/// Returns the next offset, or -1 at the end of `text`, and at most `limit` values from `offset` on. If both are 0, returns
+/// all values and no offset.
+fn unpack_values(
+    lua: &Lua,
+    text: &LuaString,
+    (offset, limit): (i64, i64),
+    budget: &Budget,
+) -> mlua::Result<MultiValue> {
+    let bytes = text.as_bytes();
+    if offset < 0 || limit < 0 {
+        return Err(Error::runtime(format!(
+            "Invalid request to unpack with offset of {offset} and limit of {limit}."
+        )));
+    }
+    let describe_offset =
+        || Error::runtime(format!("Start offset {offset} greater than input length {}.", bytes.len()));
+    let mut input = bytes.get(offset as usize..).ok_or_else(describe_offset)?;
+    let is_unlimited = (offset, limit) == (0, 0);
+    let mut values = MultiValue::new();
+    while !input.is_empty() && (is_unlimited || values.len() < limit as usize) {
+        values.push_back(unpack_value(lua, &mut input, 0, budget)?);
+    }
+    if !is_unlimited {
+        values.push_front(Value::Number(if input.is_empty() {
+            -1.0
+        } else {
+            (bytes.len() - input.len()) as f64
+        }));
+    }
+    Ok(values)
 }
 
 fn pack_value(output: &mut Vec<u8>, value: &Value, depth: usize, budget: &Budget) -> mlua::Result<()> {

@@ -7,31 +7,19 @@ local native = ...
 local error, getmetatable, newproxy, next, pcall, rawget, select, setmetatable, tonumber, tostring, type, xpcall =
   error, getmetatable, newproxy, next, pcall, rawget, select, setmetatable, tonumber, tostring, type, xpcall
 local charge, charge_pattern, refuse_script = native.charge, native.charge_pattern, native.refuse_script
+local describe_error = native.describe_error
 local find, gmatch, gsub, match, rep = string.find, string.gmatch, string.gsub, string.match, string.rep
 
 local REFERENCE_TYPES = { table = true, ["function"] = true, userdata = true }
 local MAX_DIRECT_ARGUMENT_COUNT = 4096
 
--- What Redis 8.8 or Valkey 9.1 has, and this environment lacks. A script that needs it has no effect.
--- A library lacks only functions, because the use of a nil constant cannot be detected.
-local MISSING_MEMBERS = {
-  _G = "collectgarbage coroutine gcinfo load loadstring os struct",
-  string = "dump gfind",
-  table = "foreach",
-  redis = "acl_check_cmd breakpoint debug",
-  cjson = [[decode_array_with_array_mt decode_invalid_numbers decode_max_depth encode_invalid_numbers
-    encode_keep_buffer encode_max_depth encode_number_precision encode_sparse_array new]],
-  cmsgpack = "unpack_limit unpack_one",
+-- The globals that Valkey has, and this environment lacks. A script that reads one has no effect.
+local UNSUPPORTED_GLOBALS = {
+  collectgarbage = true, coroutine = true, gcinfo = true, load = true, loadstring = true, os = true, struct = true,
 }
 
--- The state of the current run. `missing_member` is the last one that the script has read.
-local object_ids, object_count, is_resp3, error_line, missing_member
-
-local function collect_missing_names(library_name)
-  local names = {}
-  for name in gmatch(MISSING_MEMBERS[library_name], "%S+") do names[name] = true end
-  return names
-end
+-- The state of the current run.
+local object_ids, object_count, is_resp3, error_line
 
 local function refuse_write()
   error("Attempt to modify a readonly table", 2)
@@ -54,29 +42,6 @@ end
 
 -- Errors ---------------------------------------------------------------------------------------------------------
 
--- A missing member is nil, so that a script can test for it. A later error counts as its use if a function instead
--- of nil would have avoided it. An uncaught error counts if it mentions nil at all, because that script fails anyway.
-local function is_missing_member_error(message, is_uncaught)
-  -- The search is not charged, so its length is bounded.
-  message = message:sub(-256)
-  if find(message, "string/function/table expected", 1, true) then return true end
-  if not find(message, " nil", 1, true) then return false end
-  return is_uncaught or find(message, "attempt to call ", 1, true)
-    or find(message, "function expected", 1, true) or find(message, "table index is nil", 1, true)
-end
-
-local function refuse_missing_member()
-  refuse_script("'" .. missing_member .. "' is not supported")
-end
-
-local function describe_error(value, is_uncaught)
-  local message, has_code = native.describe_error(value)
-  if missing_member and type(message) == "string" and is_missing_member_error(message, is_uncaught) then
-    refuse_missing_member()
-  end
-  return message, has_code
-end
-
 local function finish_protected_call(is_successful, ...)
   if is_successful then return true, ... end
   local value = describe_error((...))
@@ -97,7 +62,7 @@ local function record_error_line(value)
 end
 
 local function format_error(value)
-  local message, has_code = describe_error(value, true)
+  local message, has_code = describe_error(value)
   if type(message) == "table" then
     message = rawget(message, "err")
     if type(message) ~= "string" then message = "ERR unknown error" end
@@ -228,13 +193,8 @@ local function compare_values(left, right)
 end
 
 -- The hook counts each comparison, because a Lua function makes it.
-function table.sort(values, ...)
-  local is_less = ...
-  if is_less == nil then
-    -- No other library function has an optional callback, for which a missing member raises no error.
-    if missing_member and select("#", ...) > 0 then refuse_missing_member() end
-    return sort(values, compare_values)
-  end
+function table.sort(values, is_less)
+  if is_less == nil then return sort(values, compare_values) end
   if type(is_less) ~= "function" then return sort(values, is_less) end
   return sort(values, function(left, right) return is_less(left, right) end)
 end
@@ -248,6 +208,16 @@ function table.foreachi(values, visit)
   end
 end
 
+function table.foreach(values, visit)
+  check_unprotected(values)
+  check_argument(values, "table", 1, "foreach")
+  check_argument(visit, "function", 2, "foreach")
+  for key, value in iterate_checked, values do
+    local result = visit(key, value)
+    if result ~= nil then return result end
+  end
+end
+
 function table.maxn(values)
   check_argument(values, "table", 1, "maxn")
   local max_index = 0
@@ -257,9 +227,12 @@ function table.maxn(values)
   return max_index
 end
 
-string.dump, string.gfind, table.foreach = nil, nil, nil
+function string.dump()
+  refuse_script("string.dump is not supported")
+end
+
+string.gfind = string.gmatch
 math.random, math.randomseed = native.random, native.randomseed
-native.cjson._NAME, native.cjson._VERSION = "cjson", "2.1.0"
 native.cmsgpack._NAME, native.cmsgpack._VERSION = "cmsgpack", "lua-cmsgpack 0.4.0"
 native.cmsgpack._DESCRIPTION, native.cmsgpack._COPYRIGHT = "MessagePack for Lua", "The RushKV maintainers"
 getmetatable("").__metatable = false
@@ -271,7 +244,7 @@ local function do_nothing() end
 local redis = {
   REDIS_VERSION = "7.2.4", REDIS_VERSION_NUM = 0x070204,
   VALKEY_VERSION = "7.2.4", VALKEY_VERSION_NUM = 0x070204, SERVER_NAME = "rushkv",
-  LOG_DEBUG = 0, LOG_VERBOSE = 1, LOG_NOTICE = 2, LOG_WARNING = 3, log = do_nothing,
+  LOG_DEBUG = 0, LOG_VERBOSE = 1, LOG_NOTICE = 2, LOG_WARNING = 3, log = do_nothing, debug = do_nothing,
   REPL_NONE = 0, REPL_AOF = 1, REPL_REPLICA = 2, REPL_SLAVE = 2, REPL_ALL = 3,
 }
 
@@ -300,6 +273,14 @@ function redis.setresp(version)
   if version ~= 2 and version ~= 3 then error({ err = "ERR RESP version must be 2 or 3." }) end
   is_resp3 = version == 3
   redis.call(native.protocol_marker, is_resp3)
+end
+
+function redis.acl_check_cmd(...)
+  return redis.call(native.permission_marker, ...)
+end
+
+function redis.breakpoint()
+  return false
 end
 
 function redis.replicate_commands()
@@ -346,18 +327,13 @@ local libraries = {
 }
 for name, members in next, libraries do globals[name] = protect_table(members) end
 
-for library_name in next, MISSING_MEMBERS do
-  local missing_names = collect_missing_names(library_name)
-  local function read_absent_member(_, name)
-    if missing_names[name] then missing_member = library_name .. "." .. name end
-  end
-  local function read_absent_global(_, name)
-    local message = "Script attempted to access nonexistent global variable '" .. convert_to_string(name) .. "'"
-    if missing_names[name] then refuse_script(message) end
-    error(message, 2)
-  end
-  setmetatable(libraries[library_name], { __index = library_name == "_G" and read_absent_global or read_absent_member })
+local function read_absent_global(_, name)
+  local message = "Script attempted to access nonexistent global variable '" .. convert_to_string(name) .. "'"
+  if UNSUPPORTED_GLOBALS[name] then refuse_script(message) end
+  error(message, 2)
 end
+
+setmetatable(globals, { __index = read_absent_global })
 
 -- Returns a function that passes a long argument list to `call` as one table, which needs only one of mlua's 8,000 slots.
 local function wrap_call(call)
@@ -370,7 +346,7 @@ end
 
 local function run_script(script, call, keys, arguments, packs_arguments)
   if packs_arguments then call = wrap_call(call) end
-  object_ids, object_count, is_resp3, error_line, missing_member = nil, 0, false, nil, nil
+  object_ids, object_count, is_resp3, error_line = nil, 0, false, nil
   redis.call, globals.KEYS, globals.ARGV = call, keys, arguments
   local is_successful, result = xpcall(script, record_error_line)
   -- Otherwise the next run would count them as a part of the interpreter.

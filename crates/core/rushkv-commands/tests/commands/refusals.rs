@@ -29,19 +29,13 @@ pub const UNSUPPORTED_STATEMENTS: &[&str] = &[
     "redis.call('COMMAND', 'GETKEYSANDFLAGS', 'GET', 'k')",
     "redis.call('COMMAND', 'LIST', 'FILTERBY', 'PATTERN', 'get')",
     "redis.set_repl(redis.REPL_NONE)",
-    "redis.acl_check_cmd('GET', 'k')",
+    "redis.acl_check_cmd('SCAN', 0)",
     "struct.pack('b', 1)",
     "pcall(function() return loadstring end)",
-    "cmsgpack.unpack_one('a')",
-    "pcall(cjson.new)",
-    "local create = cjson.new pcall(function() create() end)",
-    "pcall(string.gsub, 'a', '.', cmsgpack.unpack_one)",
-    "pcall(table.foreachi, {1}, cjson.new)",
-    "pcall(function() return {[cjson.new] = 1} end)",
-    "xpcall(error, cjson.new)",
-    "table.sort({'a', 'b'}, string.gfind)",
-    "table.foreach({}, type)",
-    "for _ in ('a'):gfind('a') do end",
+    "pcall(string.dump, function() end)",
+    "pcall(cjson.new().decode_invalid_numbers, false)",
+    "cjson.new().encode_max_depth(1001)",
+    "table.foreach({[{}] = 1}, type)",
     "pairs(redis)",
     "next(cjson)",
     "rawget(_G, 'absent')",
@@ -110,29 +104,21 @@ fn script_keeps_its_writes_only_after_an_error_that_redis_raises_too() {
 }
 
 #[test]
-fn script_that_tests_for_a_missing_member_catches_unrelated_errors() {
-    for arguments in ["cjson.decode, nil", "function() return ({}).a.b end", "error, 'value is nil'"] {
-        let source = format!("local name = redis.acl_check_cmd or 'redis' pcall({arguments}) return name");
-        assert_eq!(run_script(&mut Partition::default(), &source), "$5 redis", "{arguments}");
-    }
-}
-
-#[test]
-fn sort_uses_the_default_order_if_its_comparator_cannot_be_a_missing_function() {
-    for statement in ["table.sort(items, nil)", "if not cjson.new then table.sort(items) end"] {
-        let source = format!("local items = {{2, 1}} {statement} return items");
-        assert_eq!(run_script(&mut Partition::default(), &source), "*2 :1 :2", "{statement}");
-    }
-}
-
-/// Valkey replies with 7. The default value in `decode_value` cannot be distinguished from a feature test.
-#[test]
-#[should_panic(expected = "the reply is $7 default")]
-fn known_issue_missing_function_selects_the_default_of_an_optional_parameter() {
+fn library_function_is_never_taken_for_an_absent_optional_argument() {
     let source = r"local function decode_value(text, decode) return decode and select(2, decode(text)) or 'default' end
         return decode_value('\7', cmsgpack.unpack_one)";
-    let reply = run_script(&mut Partition::default(), source);
-    assert!(reply == ":7" || reply.ends_with("the script had no effect"), "the reply is {reply}");
+    assert_eq!(run_script(&mut Partition::default(), source), ":7");
+}
+
+#[test]
+fn json_settings_end_with_their_run() {
+    let mut partition = Partition::default();
+    let source = "local text = cjson.encode({1.2345, cjson.decode('[]')})
+        cjson.encode_number_precision(2) cjson.decode_array_with_array_mt(true)
+        return text .. cjson.encode({1.2345, cjson.decode('[]')})";
+    for _ in 0..2 {
+        assert_eq!(run_script(&mut partition, source), "$19 [1.2345,{}][1.2,[]]");
+    }
 }
 
 #[test]

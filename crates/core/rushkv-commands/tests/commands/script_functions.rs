@@ -12,16 +12,23 @@ const FUNCTIONS: [(&str, &str); 8] = [
         "_G",
         "assert error getmetatable ipairs next pairs pcall rawequal rawget rawset select setmetatable tonumber tostring type unpack xpcall",
     ),
-    ("string", "byte char find format gmatch gsub len lower match rep reverse sub upper"),
-    ("table", "concat foreachi getn insert maxn remove setn sort"),
+    ("string", "byte char dump find format gfind gmatch gsub len lower match rep reverse sub upper"),
+    ("table", "concat foreach foreachi getn insert maxn remove setn sort"),
     (
         "math",
         "abs acos asin atan atan2 ceil cos cosh deg exp floor fmod frexp ldexp log log10 max min mod modf pow rad random randomseed sin sinh sqrt tan tanh",
     ),
     ("bit", "arshift band bnot bor bswap bxor lshift rol ror rshift tobit tohex"),
-    ("cjson", "decode encode"),
-    ("cmsgpack", "pack unpack"),
-    ("redis", "call error_reply log pcall replicate_commands set_repl setresp sha1hex status_reply"),
+    (
+        "cjson",
+        "decode decode_array_with_array_mt decode_invalid_numbers decode_max_depth encode encode_invalid_numbers \
+ encode_keep_buffer encode_max_depth encode_number_precision encode_sparse_array new",
+    ),
+    ("cmsgpack", "pack unpack unpack_limit unpack_one"),
+    (
+        "redis",
+        "acl_check_cmd breakpoint call debug error_reply log pcall replicate_commands set_repl setresp sha1hex status_reply",
+    ),
 ];
 const NUMBERS: &str = "0; 1; 2; -1; 0.5; 36; 255; 7990; 8001; 2 ^ 30 - 1; 2 ^ 31 - 1; 2 ^ 31; -2 ^ 31; -2 ^ 31 - 1; 2 ^ 32 + 1; \
     2 ^ 53; 2 ^ 63; -2 ^ 63; 1e308; math.huge; -math.huge; 0 / 0; '1e300'; '-0x80000001'";

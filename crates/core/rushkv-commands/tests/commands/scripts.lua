@@ -76,3 +76,16 @@ local items = cjson.decode('[NaN, -Infinity, +1, 01, 1., 0x1f, 1e999, "7"]') for
 local results = {} for i, text in ipairs({'', 'text', 'info', '.5', '1 2', '[1,]', '{1: 2}', '0x', '0x1-', '"\255', '"\\\255"', '1\0'}) do results[i] = pcall(cjson.decode, text) end return results
 return {xpcall(function() redis.call('INCRBY', KEYS[1], 'a') end, function(failure) return {type(failure), failure.err} end)}
 return {bit.tobit(2 ^ 51 + 3), bit.tobit(2 ^ 53 + 6), bit.tobit(1e18), bit.tobit(-1e30), bit.tobit(2.5), bit.tobit(-1.5)}
+
+-- Valkey keeps the settings of cjson between scripts, so these lines change only those of a copy.
+local names = {} for library, text in pairs({cjson = 'decode_invalid_numbers decode_max_depth encode_invalid_numbers encode_keep_buffer encode_max_depth encode_number_precision encode_sparse_array new', cmsgpack = 'unpack_limit unpack_one', redis = 'acl_check_cmd breakpoint debug', string = 'dump gfind', table = 'foreach'}) do for name in text:gmatch('%S+') do names[#names + 1] = name .. ' ' .. type(_G[library][name]) end end table.sort(names) return names
+return {{cjson.encode_sparse_array()}, cjson.encode_max_depth(), cjson.decode_max_depth(), cjson.encode_number_precision(), cjson.encode_keep_buffer(), cjson.encode_invalid_numbers(), cjson.decode_invalid_numbers('on')}
+local json = cjson.new() return {{json.encode_sparse_array(true)}, json.encode({[11] = 1}), {json.encode_sparse_array(nil, 0)}, json.encode({[12] = 1}), (pcall(cjson.encode, {[11] = 1})), json._NAME, json.null == cjson.null}
+local json = cjson.new() return {json.encode_number_precision(3), json.encode({1.23456, 999, 12345, -0.00001234}), (pcall(json.encode_number_precision, 15)), (pcall(json.encode_keep_buffer, 'a')), (pcall(json.encode_max_depth, 1, 2))}
+local json = cjson.new() return {json.encode_invalid_numbers('null'), json.encode({1 / 0}), json.encode_invalid_numbers(true), json.encode({1 / 0, -1 / 0}), json.encode_invalid_numbers('off'), (pcall(json.encode, 1 / 0))}
+local json = cjson.new() json.encode_max_depth(2) json.decode_max_depth(2) return {json.encode({{1}}), (pcall(json.encode, {{{1}}})), json.decode('[[1]]'), (pcall(json.decode, '[{"a":[1]}]')), (pcall(json.decode, '[[[NaN]]]'))}
+return {cjson.encode({[1700000000123456] = 1}), cjson.encode({[2 ^ 31] = 1}), (pcall(cjson.encode, {[2 ^ 31 - 1] = 1}))}
+return {{cmsgpack.unpack_one('\1\2')}, {cmsgpack.unpack_one('\1\2', 1)}, {cmsgpack.unpack_one('\1\2', 2)}, (pcall(cmsgpack.unpack_one, '\1', 2)), (pcall(cmsgpack.unpack_one, '\1', -1))}
+return {{cmsgpack.unpack_limit('\1\2\3', 2)}, {cmsgpack.unpack_limit('\1\2\3', 0)}, {cmsgpack.unpack_limit('\1\2\3', 0, 1)}, {cmsgpack.unpack_limit('\1\2\3', 9, 1)}}
+return {redis.acl_check_cmd('SET', 'other', 1), redis.acl_check_cmd('GET', KEYS[1]), (pcall(redis.acl_check_cmd, 'NOSUCHCOMMAND')), (pcall(redis.acl_check_cmd)), redis.breakpoint(), select('#', redis.debug('text'))}
+local items = {'a', 'b'} for word in ('c d'):gfind('%a') do items[#items + 1] = word end return {items, table.foreach({5, 6, 7}, function(key, value) if key == 2 then return value end end)}
