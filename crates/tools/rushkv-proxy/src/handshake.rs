@@ -24,16 +24,18 @@ impl<Reader: AsyncRead + Unpin> AsyncRead for LimitedReader<Reader> {
     }
 }
 
-/// Completes the handshake on `stream`. One that exceeds [`MAX_TLS_HANDSHAKE_BYTES`] times out.
+/// Completes the handshake on `stream`, and also returns the server name that the client has sent.
+/// One that exceeds [`MAX_TLS_HANDSHAKE_BYTES`] times out.
 pub async fn accept_tls(
     acceptor: &TlsAcceptor,
     stream: impl AsyncRead + AsyncWrite,
-) -> io::Result<impl AsyncRead + AsyncWrite + Unpin> {
+) -> io::Result<(impl AsyncRead + AsyncWrite + Unpin, Option<String>)> {
     let (reader, writer) = tokio::io::split(stream);
     let stream = tokio::io::join(LimitedReader(reader.take(MAX_TLS_HANDSHAKE_BYTES as u64)), writer);
     let mut stream = tokio::time::timeout(HANDSHAKE_TIMEOUT, acceptor.accept(stream)).await??;
     stream.get_mut().0.reader_mut().0.set_limit(u64::MAX);
-    Ok(stream)
+    let server_name = stream.get_ref().1.server_name().map(str::to_owned);
+    Ok((stream, server_name))
 }
 
 #[cfg(test)]

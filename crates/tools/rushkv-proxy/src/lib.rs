@@ -1,4 +1,4 @@
-//! `rushkv proxy`: a plain, non-cluster Redis endpoint on top of the native client.
+//! `rushkv proxy`: one Redis endpoint for all slots, on top of the native client.
 //!
 //! Any Redis library thereby gets exactly-once retry and fast failover. The proxy holds no permissions of
 //! its own: each user's commands travel on connections that are authenticated as that user, and the servers
@@ -28,6 +28,7 @@ mod session;
 mod socket;
 mod tcp_state;
 
+use std::net::SocketAddr;
 use std::num::NonZeroUsize;
 use std::rc::Rc;
 use std::sync::Arc;
@@ -35,7 +36,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use rushkv_cli_support::address::resolve_address;
+use rushkv_cli_support::address::{parse_address, resolve_address};
 use rushkv_cli_support::frontend::{Frontend, FrontendOptions};
 use rushkv_cli_support::size::parse_size;
 use rushkv_client::{CallError, Client, ReadOptions, Request};
@@ -74,6 +75,10 @@ type CommandResult<T = ()> = Result<T, CommandError>;
 pub struct ProxyOptions {
     #[command(flatten)]
     frontend: FrontendOptions,
+    /// The address that CLUSTER SLOTS, SHARDS and NODES name. Set it behind a port mapping or a load balancer
+    /// [default: the address at which the connection arrived, with the server name of its TLS handshake].
+    #[arg(long, value_name = "ADDR", value_parser = parse_address)]
+    advertise: Option<String>,
     /// Split MSET and transactions without WATCH by slot instead of refusing them. They are then atomic
     /// only within each slot. Caches need this, such as Django's `set_many`.
     #[arg(long)]
@@ -98,6 +103,7 @@ pub struct ProxyOptions {
 #[derive(Clone)]
 struct ProxySettings {
     frontend: Frontend,
+    advertised_address: Option<String>,
     allows_non_atomic: bool,
     thread_memory_bytes: usize,
 }
@@ -132,6 +138,7 @@ pub fn run_proxy(options: &ProxyOptions) -> anyhow::Result<()> {
     limits.max_request_bytes = limits.max_request_bytes.saturating_mul(factor);
     let settings = ProxySettings {
         frontend,
+        advertised_address: options.advertise.clone(),
         allows_non_atomic: options.allow_non_atomic,
         thread_memory_bytes: options.thread_memory as usize,
     };
@@ -220,23 +227,40 @@ async fn serve_connections(
                 continue;
             }
         };
-        let session = Session::new(id, backends.clone(), metrics.clone(), settings.allows_non_atomic);
-        let tls = settings.frontend.tls.clone();
+        let mut session = Session::new(id, backends.clone(), metrics.clone(), settings.allows_non_atomic);
+        let (tls, advertised_address) = (settings.frontend.tls.clone(), settings.advertised_address.clone());
         // An error concerns only this connection, and ends it.
         budget.spawn_connection(id, |account| async move {
             let _permit = permit;
             stream.set_nodelay(true)?;
             SockRef::from(&stream).set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE_TIME))?;
             let (tcp_state, stream) = (TcpState::new(&stream), TcpStream::from_std(stream)?);
-            let Some(tls) = tls else { return serve_connection(stream, tcp_state, session, account).await };
+            let local_address = stream.local_addr()?;
+            let Some(tls) = tls else {
+                session.advertised_address = choose_address(advertised_address, local_address, None);
+                return serve_connection(stream, tcp_state, session, account).await;
+            };
             // Boxing keeps the future of a plaintext connection small.
             Box::pin(async {
-                let stream = handshake::accept_tls(&tls, stream).await?;
+                let (stream, server_name) = handshake::accept_tls(&tls, stream).await?;
+                session.advertised_address = choose_address(advertised_address, local_address, server_name);
                 serve_connection(stream, tcp_state, session, account).await
             })
             .await
         });
     }
+}
+
+/// Returns the address at which the client of a connection can open further ones. It verifies the certificate for `server_name`.
+fn choose_address(
+    advertised_address: Option<String>,
+    local_address: SocketAddr,
+    server_name: Option<String>,
+) -> String {
+    advertised_address.unwrap_or_else(|| {
+        let host = server_name.unwrap_or_else(|| local_address.ip().to_canonical().to_string());
+        format!("{host}:{}", local_address.port())
+    })
 }
 
 /// Closes the connections of users whom the servers no longer accept, as the servers do with their own.

@@ -1,10 +1,11 @@
-//! The commands that the proxy answers itself, as a standalone Redis server would.
+//! The commands that the proxy answers itself, as a standalone Redis server would. `CLUSTER` describes one shard, whose
+//! slot map never changes, so a cluster library sees no redirect.
 
 use rushkv_client::Client;
 use rushkv_commands::{Command, SYNTAX_ERROR};
 use rushkv_resp::Protocol;
 use rushkv_resp::limits::{MAX_CLIENT_NAME_BYTES, check_limit};
-use rushkv_server::{DEFAULT_USER_NAME, REDIS_VERSION, write_hello_reply};
+use rushkv_server::{DEFAULT_USER_NAME, REDIS_VERSION, execute_single_shard_command, write_hello_reply};
 
 use super::CommandResult;
 use super::scripts::execute_script_command;
@@ -62,7 +63,7 @@ impl Session {
     /// Executes or refuses a command that neither has keys nor spans the cluster.
     pub(super) fn execute_local_command(&mut self, command: Command<'_>) -> CommandResult {
         let subcommand = command.arguments.get(1).map(|name| name.to_ascii_lowercase()).unwrap_or_default();
-        let (id, name) = (self.id, self.name.clone());
+        let (id, name, address) = (self.id, self.name.clone(), self.advertised_address.clone());
         let mut writer = self.create_writer();
         match (command.spec.name, &subcommand[..], command.arguments) {
             ("client", b"id", [_, _]) => writer.write_unsigned(id),
@@ -85,9 +86,8 @@ impl Session {
             )),
             // An acknowledged write is on every member, and a configuration has at least one backup.
             ("wait", _, _) => writer.write_integer(1),
-            ("cluster" | "asking" | "readonly" | "readwrite", _, _) => {
-                return Err("ERR This instance has cluster support disabled".into());
-            }
+            ("cluster", _, arguments) => execute_single_shard_command(&address, arguments, &mut writer)?,
+            ("asking" | "readonly" | "readwrite", _, _) => writer.write_ok(),
             (name, _, _) => {
                 return Err(format!("ERR the proxy does not support this '{name}' command; send it to a server").into());
             }

@@ -42,6 +42,8 @@ pub struct Session {
     pub is_closing: bool,
     pub(super) id: u64,
     pub(super) name: Vec<u8>,
+    /// The address that the replies of `CLUSTER` name.
+    pub(super) advertised_address: String,
     pub(super) protocol: Protocol,
     pub(super) backends: Rc<Backends>,
     /// `None` until the connection is authenticated.
@@ -72,6 +74,7 @@ impl Session {
             is_closing: false,
             id,
             name: Vec::new(),
+            advertised_address: String::new(),
             protocol: Protocol::Resp2,
             client: backends.get_default_client(),
             backends,
@@ -343,12 +346,14 @@ impl Session {
                 let (refuses_writes, failed_slots) =
                     (self.refuses_writes, std::mem::take(&mut self.requests.failed_slots));
                 let watch_guard = std::mem::take(&mut self.watch_guard);
+                let advertised_address = std::mem::take(&mut self.advertised_address);
                 *self = Self::new(
                     self.id,
                     self.backends.clone(),
                     self.requests.metrics.clone(),
                     self.allows_non_atomic,
                 );
+                self.advertised_address = advertised_address;
                 (self.refuses_writes, self.requests.failed_slots) = (refuses_writes, failed_slots);
                 self.watch_guard = watch_guard;
                 self.watch_guard.fingerprint = self.watch_guard.fingerprint.extract_library();

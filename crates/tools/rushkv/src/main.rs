@@ -33,7 +33,7 @@ enum Command {
     Server(node::server::ServerOptions),
     /// Runs one manager.
     Manager(node::manager::ManagerOptions),
-    /// Serves a plain, non-cluster Redis endpoint with exactly-once retry across failovers.
+    /// Serves all keys at one Redis endpoint, with exactly-once retry across failovers.
     Proxy(rushkv_proxy::ProxyOptions),
     /// Creates, inspects and changes a cluster.
     Admin(rushkv_admin::AdminArguments),

@@ -12,6 +12,7 @@ mod resources;
 mod restricted_scans;
 mod scans;
 mod support;
+mod topology;
 
 use std::collections::BTreeSet;
 use std::io::{ErrorKind, Read, Write};
@@ -60,7 +61,6 @@ fn commands_behave_as_on_a_standalone_server() {
         ("MSET a 3 b 4", "-CROSSSLOT"),
         ("RENAME a b", "-CROSSSLOT"),
         ("DEL a b a missing", "2"),
-        ("CLUSTER SLOTS", "-ERR This instance has cluster support disabled"),
         ("SUBSCRIBE channel", "-ERR"),
         (r#"EVAL "return redis.error_reply('EXPIRED token')" 0"#, "-EXPIRED token"),
         (r#"EVAL "return {1}" 0"#, "[1]"),
