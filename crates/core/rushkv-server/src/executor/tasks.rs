@@ -44,8 +44,8 @@ pub(crate) struct Task {
 }
 
 pub(crate) enum TaskKind {
-    /// The keys whose versions are being read.
-    Watch(Vec<Vec<u8>>),
+    /// WATCH, whose state is in the transaction of its connection.
+    Watch,
     /// DBSIZE or FLUSHALL: the same operation on all partitions in parallel.
     Broadcast {
         operation: Operation,
@@ -80,8 +80,7 @@ pub(crate) struct Scan {
 impl Task {
     pub(crate) fn get_memory_bytes(&self) -> usize {
         match &self.kind {
-            TaskKind::Watch(keys) => keys.iter().map(|key| size_of_val(key) + key.len()).sum(),
-            TaskKind::Broadcast { .. } => 0,
+            TaskKind::Watch | TaskKind::Broadcast { .. } => 0,
             TaskKind::Scan(scan) => {
                 scan.frame.len() + scan.encoded_keys.capacity() + scan.plan.get_memory_bytes()
             }
@@ -246,7 +245,7 @@ impl Server {
         self.store_task(origin, kind)
     }
 
-    fn store_task(&mut self, origin: Origin, kind: TaskKind) -> Origin {
+    pub(crate) fn store_task(&mut self, origin: Origin, kind: TaskKind) -> Origin {
         let connection =
             self.clients.modify_connection(origin.connection).expect("the task has a connection");
         (connection.task, connection.barrier) =
@@ -276,11 +275,7 @@ impl Server {
             false => String::from_utf8_lossy(message).into_owned(),
         });
         match (kind, reply.as_array()) {
-            (TaskKind::Watch(keys), Some(versions)) => {
-                connection.transaction.get_or_insert_default().add_watches(&keys, versions);
-                self.send_reply(host, origin, Version::NONE, b"+OK\r\n");
-            }
-            (TaskKind::Watch(_), None) => self.send_reply(host, origin, Version::NONE, reply_bytes),
+            (TaskKind::Watch, versions) => self.continue_watch(host, origin, versions, reply_bytes),
             (TaskKind::Scan(scan), Some([cursor, keys])) => {
                 self.add_scan_page(host, origin, scan, cursor, keys)
             }

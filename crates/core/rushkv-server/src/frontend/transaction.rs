@@ -29,6 +29,8 @@ const MAP_PROPAGATION_DELAY: Duration = Duration::from_millis(100);
 pub(crate) struct Transaction {
     /// The encoding of [`Watches`].
     watches: Vec<u8>,
+    /// The keys whose versions a WATCH is reading.
+    pending_keys: Vec<Vec<u8>>,
     /// The partition's committed version at the first WATCH.
     partition_version: Option<Version>,
     /// The partition of the first WATCH, until a command for it has been refused.
@@ -52,11 +54,13 @@ impl Transaction {
     }
 
     pub(crate) fn get_memory_bytes(&self) -> usize {
-        self.watches.capacity() + self.frames.as_ref().map_or(0, Vec::capacity)
+        self.watches.capacity()
+            + self.pending_keys.iter().map(|key| size_of_val(key) + key.len()).sum::<usize>()
+            + self.frames.as_ref().map_or(0, Vec::capacity)
     }
 
     /// Adds a watch for each of `keys`, at the version in the corresponding element of `versions`.
-    pub(crate) fn add_watches(&mut self, keys: &[Vec<u8>], versions: &[Reply<'_>]) {
+    fn add_watches(&mut self, keys: &[Vec<u8>], versions: &[Reply<'_>]) {
         for (key, version) in keys.iter().zip(versions) {
             // A reply that is no version makes the watch fail at EXEC.
             Watches::append_watch(
@@ -89,6 +93,20 @@ impl Server {
         self.send_reply(host, Origin::new_ordered(id), Version::NONE, b"+QUEUED\r\n");
         self.now = host.read_clock();
         Ok(())
+    }
+
+    /// Handles the reply to the request of a WATCH: the `versions` of its keys, or else the error in `reply_bytes`.
+    pub(crate) fn continue_watch(
+        &mut self,
+        host: &mut dyn Host,
+        origin: Origin,
+        versions: Option<&[Reply<'_>]>,
+        reply_bytes: &[u8],
+    ) {
+        let transaction = self.get_transaction(origin.connection);
+        let keys = std::mem::take(&mut transaction.pending_keys);
+        transaction.add_watches(&keys, versions.unwrap_or_default());
+        self.send_reply(host, origin, Version::NONE, versions.map_or(reply_bytes, |_| b"+OK\r\n"));
     }
 
     /// Returns the value of [`Origin::watch_role`] for a new request in `partition`.
@@ -235,10 +253,10 @@ pub(crate) fn run_watch(server: &mut Server, call: &mut Invocation<'_>) -> Comma
         transaction.partition_version = Some(commit_version);
         transaction.guarded_partition = Some(partition);
     }
+    transaction.pending_keys = keys.iter().map(|key| key.to_vec()).collect();
     server.announce_watch(call.host, call.connection, partition, slot);
     visit_commands(&frames, |commands| {
-        let origin = server
-            .begin_task(call.connection, TaskKind::Watch(keys.iter().map(|key| key.to_vec()).collect()));
+        let origin = server.begin_task(call.connection, TaskKind::Watch);
         let submission = Submission::new(origin, Operation::Transaction(Version::MAX), &frames, commands);
         server.submit_commands(call.host, Some(slot), submission)
     })?
