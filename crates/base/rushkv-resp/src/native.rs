@@ -17,7 +17,7 @@
 //! | server | `Reply` | tag, version of the write or 0, one RESP reply |
 //! | server | `Redirect` | tag, partition, route epoch, address of the primary |
 //! | server | `Routes` | partition count, addresses, then (partition, route epoch, address index) entries |
-//! | server | `Pong` | wall time |
+//! | server | `Pong` | wall time, and the active feature version unless it is 0 |
 //! | server | `Members` | (address, zone) pairs, then (partition, epoch, member count, indexes of the pairs) entries |
 //! | server | `Decline` | tag, [`DeclineReason`] |
 //!
@@ -27,7 +27,7 @@
 use std::collections::BTreeMap;
 use std::fmt;
 
-use rushkv_types::{ClusterMap, Epoch, Member, PartitionId, SLOT_COUNT, Version, WallTime};
+use rushkv_types::{ClusterMap, Epoch, FeatureVersion, Member, PartitionId, SLOT_COUNT, Version, WallTime};
 
 /// The command that switches a connection to frames. Its only argument is [`PROTOCOL_VERSION`].
 pub const HANDSHAKE_COMMAND: &str = "RKV.NATIVE";
@@ -295,8 +295,8 @@ pub enum ServerFrame<'a> {
         /// The routes. Each partition is below `partition_count`.
         routes: Vec<Route<'a>>,
     },
-    /// The answer to `Ping`.
-    Pong(WallTime),
+    /// The answer to `Ping`, with the cluster's active feature version.
+    Pong(WallTime, FeatureVersion),
     /// The members of all partitions, or of the changed ones. It follows the `Routes` frame of the same change.
     Members(Vec<Members<'a>>),
     /// The server does not answer this spread read or hedge. The primary does.
@@ -409,7 +409,9 @@ pub fn parse_server_frame(input: &[u8]) -> Result<Option<(ServerFrame<'_>, usize
             ServerFrame::Redirect { tag, route: Route { partition, epoch, address: reader.read_text()? } }
         }
         KIND_ROUTES => parse_routes(reader)?,
-        KIND_PONG => ServerFrame::Pong(reader.read_u64()?),
+        KIND_PONG => {
+            ServerFrame::Pong(reader.read_u64()?, FeatureVersion(reader.0.first().copied().unwrap_or(0)))
+        }
         KIND_MEMBERS => parse_members(reader)?,
         KIND_DECLINE => ServerFrame::Decline {
             tag: reader.read_u64()?,
@@ -565,9 +567,10 @@ pub fn write_ping(output: &mut Vec<u8>) {
 }
 
 /// Appends a `Pong` frame.
-pub fn write_pong(output: &mut Vec<u8>, wall_time: WallTime) {
+pub fn write_pong(output: &mut Vec<u8>, wall_time: WallTime, version: FeatureVersion) {
     let start = begin_frame(output, KIND_PONG);
     output.extend_from_slice(&wall_time.to_le_bytes());
+    output.extend((version > FeatureVersion::V0).then_some(version.0));
     finish_frame(output, start);
 }
 

@@ -1,7 +1,7 @@
 //! Round trips and malformed input of the native protocol.
 
 use rushkv_resp::native::*;
-use rushkv_types::{Epoch, PartitionId, Random, Version};
+use rushkv_types::{Epoch, FeatureVersion, PartitionId, Random, Version};
 
 const ROUTES: [Route<'static>; 3] = [
     Route { partition: PartitionId(0), epoch: Epoch(4), address: "a:1" },
@@ -53,7 +53,7 @@ fn server_frames_round_trip() {
     write_reply(&mut stream, 1, Version(2), b"+OK\r\n");
     write_redirect(&mut stream, 3, ROUTES[1]);
     write_routes(&mut stream, 8, ROUTES);
-    write_pong(&mut stream, 99);
+    write_pong(&mut stream, 99, FeatureVersion::V1);
     write_members(&mut stream, create_members());
     write_decline(&mut stream, 4, DeclineReason::TouchedKey);
     let mut rest = &stream[..];
@@ -61,7 +61,7 @@ fn server_frames_round_trip() {
         ServerFrame::Reply { tag: 1, version: Version(2), reply: b"+OK\r\n" },
         ServerFrame::Redirect { tag: 3, route: ROUTES[1] },
         ServerFrame::Routes { partition_count: 8, routes: ROUTES.to_vec() },
-        ServerFrame::Pong(99),
+        ServerFrame::Pong(99, FeatureVersion::V1),
         ServerFrame::Members(create_members()),
         ServerFrame::Decline { tag: 4, reason: DeclineReason::TouchedKey },
     ] {

@@ -3,8 +3,9 @@
 //! A server sends to the manager that last answered it, and to all managers when that one is late. Only
 //! the leader answers, except for the administrative requests that create or rescue a cluster.
 
-use serde::{Deserialize, Deserializer, Serialize};
+use serde::{Deserialize, Serialize};
 
+use crate::extension::Extensions;
 use crate::storage::DiskSpace;
 use crate::survey::{SurveyReport, SurveyRequest};
 use crate::{
@@ -43,6 +44,8 @@ pub enum ManagerRequest {
         boot_id: u64,
         /// The store's incarnation in the sender's map, or 0. The request is ignored if that has changed.
         previous_incarnation: u64,
+        /// Tagged additions.
+        extensions: Extensions,
     },
     /// Asks for configuration changes.
     Propose(Vec<Proposal>),
@@ -85,24 +88,20 @@ pub struct Heartbeat {
     pub unsynced_partitions: Vec<PartitionId>,
     /// The server has promised a rebuild of the managers' state to accept no map with a lower revision.
     pub min_revision: u64,
-    /// Earlier releases end the frame before this field, so it and the following ones must stay last.
-    #[serde(deserialize_with = "deserialize_or_default")]
+    /// Describes the logs of `positions` further.
     pub log_details: LogDetails,
     /// The learners that do not answer the sender's primaries.
-    #[serde(deserialize_with = "deserialize_or_default")]
     pub unreachable_learners: Vec<StoreId>,
     /// With `report`, the reads per second that the server has answered as a backup.
-    #[serde(deserialize_with = "deserialize_or_default")]
     pub backup_read_rate: u32,
-    /// Absent only if the sender's release checks no links.
-    #[serde(deserialize_with = "deserialize_or_default")]
+    /// The result of the latest link check. Every sender includes it.
     pub link_report: Option<LinkReport>,
     /// The sender's primaries refuse the requests that depend on a remaining TTL.
-    #[serde(deserialize_with = "deserialize_or_default")]
     pub has_clock_disagreement: bool,
-    /// One element for each of `positions`. It is empty if the sender runs an earlier release.
-    #[serde(deserialize_with = "deserialize_or_default")]
+    /// One element for each of `positions`.
     pub log_suffixes: Vec<(PartitionId, LogSuffix)>,
+    /// Tagged additions.
+    pub extensions: Extensions,
 }
 
 /// The result of a server's latest check of its links.
@@ -113,7 +112,6 @@ pub struct LinkReport {
     /// The other members of the sender's partitions that have answered no probe since the check started.
     pub silent_stores: Vec<StoreId>,
     /// The age of the sender's first heartbeat since the latest answer of any manager. It is updated between checks too.
-    #[serde(deserialize_with = "deserialize_or_default")]
     pub unanswered_duration: Duration,
 }
 
@@ -148,13 +146,6 @@ impl LogSuffix {
         let epoch_end = self.epoch_ends.iter().find(|end| end.version >= entry.version);
         epoch_end.is_some_and(|end| end.epoch == entry.epoch)
     }
-}
-
-/// Decodes a trailing field, which is absent from the frames of earlier releases.
-pub fn deserialize_or_default<'de, D: Deserializer<'de>, T: Deserialize<'de> + Default>(
-    deserializer: D,
-) -> Result<T, D::Error> {
-    Ok(T::deserialize(deserializer).unwrap_or_default())
 }
 
 /// The state of every partition of which the server is the primary.
@@ -285,9 +276,10 @@ pub enum ManagerReply {
         wall_time: WallTime,
         /// The manager group.
         group: ManagerGroup,
-        /// A new value asks for a [`LinkReport`]. Earlier releases end the frame before this field.
-        #[serde(deserialize_with = "deserialize_or_default")]
+        /// A new value asks for a [`LinkReport`].
         link_check_id: Option<u64>,
+        /// Tagged additions.
+        extensions: Extensions,
     },
     /// Committed changes, pushed as they happen and in answer to an old `map_revision`.
     Map(MapDelta),
@@ -341,29 +333,4 @@ pub struct ClusterHealth {
     pub down_stores: Vec<StoreId>,
     /// The number of slots whose partition does not serve.
     pub failed_slot_count: u32,
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::frame::{append_value, take_value};
-
-    #[test]
-    fn heartbeat_without_log_details_is_decoded() {
-        let (mut bytes, mut details) = (Vec::new(), Vec::new());
-        append_value(&mut bytes, &Heartbeat { min_revision: 7, ..Heartbeat::default() });
-        append_value(
-            &mut details,
-            &(
-                LogDetails::default(),
-                Vec::<StoreId>::new(),
-                0_u32,
-                None::<LinkReport>,
-                false,
-                Vec::<(PartitionId, LogSuffix)>::new(),
-            ),
-        );
-        let heartbeat: Heartbeat = take_value(&mut &bytes[..bytes.len() - details.len()]).unwrap();
-        assert_eq!(heartbeat.min_revision, 7);
-    }
 }

@@ -1,7 +1,7 @@
 //! The envelope of every frame between nodes: a version byte, a kind byte and a postcard body.
 //!
-//! A release can extend the protocol without a new version, and so without a restart of all nodes. A receiver ignores a frame of
-//! an unknown kind, and whatever follows the last value that it knows.
+//! A receiver ignores a frame of an unknown kind, and whatever follows the last value that it knows. A release adds an
+//! [`crate::extension::Extension`] at any time, and an enum variant with a new [`crate::FeatureVersion`].
 
 use serde::{Deserialize, Serialize};
 
@@ -44,6 +44,9 @@ pub enum FrameError {
     /// The body holds a value that no correct sender produces.
     #[error("frame has a value that is out of range")]
     InvalidValue,
+    /// The extension with this tag cannot be decoded.
+    #[error("the extension `{0}` is malformed")]
+    InvalidExtension(&'static str),
     /// The body is malformed.
     #[error("frame has an invalid body: {0}")]
     InvalidBody(#[from] postcard::Error),

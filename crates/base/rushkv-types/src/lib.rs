@@ -3,6 +3,8 @@
 mod client_fingerprint;
 pub mod control;
 pub mod driver;
+pub mod extension;
+mod feature_version;
 pub mod frame;
 mod ids;
 mod map;
@@ -16,6 +18,7 @@ mod time;
 mod turn_share;
 
 pub use client_fingerprint::ClientFingerprint;
+pub use feature_version::{ClusterVersions, FeatureVersion, NodeVersions, ReleaseRefusal};
 pub use ids::{Address, ClusterId, EntryId, Epoch, Member, PartitionId, ReplicaId, StoreId, Version};
 pub use map::{ClusterMap, Configuration, MapDelta, REPLICA_COUNT, StoreInfo, StoreRecord, StoreState};
 pub use prefetch::prefetch_value;

@@ -4,7 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Address, EntryId, Epoch, Member, PartitionId, StoreId};
+use crate::extension::{Extension, Extensions};
+use crate::frame::FrameError;
+use crate::{Address, ClusterVersions, EntryId, Epoch, FeatureVersion, Member, PartitionId, StoreId};
 
 /// The number of members of a healthy partition.
 pub const REPLICA_COUNT: usize = 3;
@@ -73,6 +75,9 @@ pub struct Configuration {
     pub preferred_primary: Option<StoreId>,
     /// The highest committed entry that a proposal has reported.
     pub committed: EntryId,
+    /// Set from feature version 1 on. They follow the frame or the record that contains the configuration.
+    #[serde(skip)]
+    pub extensions: Extensions,
 }
 
 impl Configuration {
@@ -109,6 +114,9 @@ pub struct ClusterMap {
     pub stores: BTreeMap<StoreId, StoreRecord>,
     /// Configurations indexed by partition. Empty until the initial placement.
     pub partitions: Vec<Configuration>,
+    /// Their tags start with `map-`, and every delta has all of them. See [`ClusterMap::collect_extensions`].
+    #[serde(skip)]
+    pub extensions: Extensions,
 }
 
 /// Every record that changed after `base_revision`, as of `revision`.
@@ -122,9 +130,85 @@ pub struct MapDelta {
     pub stores: Vec<StoreRecord>,
     /// Changed configurations, in partition order.
     pub partitions: Vec<(PartitionId, Configuration)>,
+    /// Tagged additions, which include those of the map and of `partitions`.
+    pub extensions: Extensions,
+}
+
+/// The extensions of the configurations that have any.
+#[derive(Default, Serialize, Deserialize)]
+struct ConfigurationExtensions(BTreeMap<PartitionId, Extensions>);
+
+impl Extension for ConfigurationExtensions {
+    const TAG: &'static str = "configurations";
 }
 
 impl ClusterMap {
+    /// Returns whether the extension with `tag` is part of the map.
+    fn is_map_tag(tag: &str) -> bool {
+        tag.starts_with("map-")
+    }
+
+    /// Returns the extensions of the map and of its configurations, which its encoding omits.
+    pub fn collect_extensions(&self) -> Extensions {
+        self.build_extensions(self.iter_configurations())
+    }
+
+    /// Completes a decoded map with the result of [`Self::collect_extensions`]. Other tags are ignored.
+    pub fn restore_extensions(&mut self, extensions: &Extensions) -> Result<(), FrameError> {
+        for (partition, extensions) in Self::decode_extensions(extensions)? {
+            self.partitions.get_mut(partition.to_index()).ok_or(FrameError::InvalidValue)?.extensions =
+                extensions;
+        }
+        self.extensions.copy_from(extensions, Self::is_map_tag);
+        Ok(())
+    }
+
+    /// Returns the delta from `base_revision` to this map, given the `stores` and the `partitions` that have changed.
+    pub fn build_delta(
+        &self,
+        base_revision: u64,
+        stores: Vec<StoreRecord>,
+        partitions: impl Iterator<Item = PartitionId>,
+    ) -> MapDelta {
+        let partitions: Vec<_> =
+            partitions.map(|partition| (partition, self.partitions[partition].clone())).collect();
+        let extensions = self.build_extensions(
+            partitions.iter().map(|(partition, configuration)| (*partition, configuration)),
+        );
+        MapDelta { base_revision, revision: self.revision, stores, partitions, extensions }
+    }
+
+    fn build_extensions<'a>(
+        &self,
+        configurations: impl Iterator<Item = (PartitionId, &'a Configuration)>,
+    ) -> Extensions {
+        let extended = configurations.filter(|(_, configuration)| !configuration.extensions.is_empty());
+        let entries: BTreeMap<_, _> = extended
+            .map(|(partition, configuration)| (partition, configuration.extensions.clone()))
+            .collect();
+        match entries.is_empty() {
+            true => self.extensions.clone(),
+            false => self.extensions.clone().with(&ConfigurationExtensions(entries)),
+        }
+    }
+
+    /// Validates the feature versions in `extensions`, and returns the extensions of the configurations.
+    fn decode_extensions(extensions: &Extensions) -> Result<BTreeMap<PartitionId, Extensions>, FrameError> {
+        ClusterVersions::read_from(extensions)?;
+        Ok(extensions.get::<ConfigurationExtensions>()?.unwrap_or_default().0)
+    }
+
+    /// Returns the prepared and the active feature version.
+    pub fn get_versions(&self) -> ClusterVersions {
+        ClusterVersions::read_from(&self.extensions)
+            .expect("extensions are validated before they are applied")
+    }
+
+    /// Returns the active feature version.
+    pub fn get_feature_version(&self) -> FeatureVersion {
+        self.get_versions().active
+    }
+
     /// Returns the number of partitions, which is 0 until the initial placement.
     #[inline]
     pub fn get_partition_count(&self) -> u32 {
@@ -188,7 +272,8 @@ impl ClusterMap {
                 && stores().enumerate().all(|(index, store)| stores().take(index).all(|other| other != store))
                 && stores().chain(next.targets.iter().copied()).all(is_known)
         };
-        delta.partitions.is_sorted_by(|first, second| first.0 < second.0)
+        Self::decode_extensions(&delta.extensions).is_ok()
+            && delta.partitions.is_sorted_by(|first, second| first.0 < second.0)
             && delta.partitions.iter().enumerate().all(is_valid)
     }
 
@@ -198,10 +283,13 @@ impl ClusterMap {
         if delta.base_revision > self.revision || delta.revision <= self.revision {
             return None;
         }
+        let mut configuration_extensions = Self::decode_extensions(&delta.extensions).ok()?;
+        self.extensions.copy_from(&delta.extensions, Self::is_map_tag);
         self.revision = delta.revision;
         self.stores.extend(delta.stores.into_iter().map(|record| (record.member.store, record)));
         let mut changed_partitions = Vec::new();
-        for (partition, configuration) in delta.partitions {
+        for (partition, mut configuration) in delta.partitions {
+            configuration.extensions = configuration_extensions.remove(&partition).unwrap_or_default();
             match self.partitions.get_mut(partition.to_index()) {
                 Some(current) if current.epoch == configuration.epoch => continue,
                 Some(current) => *current = configuration,

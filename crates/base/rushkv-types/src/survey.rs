@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::control::deserialize_or_default;
+use crate::extension::Extensions;
 use crate::{Address, ClusterMap, EntryId, Epoch, PartitionId, StoreInfo};
 
 /// Exceeds the number of changes in any lost part of the Raft log. Only a rebuilt map has such a revision.
@@ -19,6 +19,8 @@ pub struct SurveyRequest {
     pub min_revision: Option<u64>,
     /// The addresses of the managers that will form the new group.
     pub managers: Vec<Address>,
+    /// Tagged additions.
+    pub extensions: Extensions,
 }
 
 /// What one server knows.
@@ -41,9 +43,9 @@ pub struct SurveyReport {
     /// One element per replica, in partition order.
     pub replicas: Vec<ReplicaSummary>,
     /// [`ClusterMap::has_lost_members`] held for a partition in the last map of this store, also of an earlier process.
-    /// Earlier releases end the frame before this field.
-    #[serde(deserialize_with = "deserialize_or_default")]
     pub has_lost_members: bool,
+    /// Tagged additions, which include those of `map`.
+    pub extensions: Extensions,
 }
 
 /// The log of one replica.

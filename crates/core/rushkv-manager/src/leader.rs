@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use rushkv_types::control::{FromManager, Heartbeat, ManagerReply, ManagerRequest, Proposal, ToManager};
 use rushkv_types::driver::{FrameLane, Host, JobLane};
+use rushkv_types::extension::Extensions;
 use rushkv_types::frame::{FrameKind, encode_frame};
 use rushkv_types::{Address, Duration, Epoch, Instant, Member, PartitionId, StoreId, StoreInfo};
 
@@ -20,6 +21,7 @@ use crate::lost_replies::LostReplies;
 use crate::publisher::Publisher;
 use crate::state::{ClusterState, Command, Effects, Release};
 use crate::supervisor::{Findings, Supervisor, inspect_cluster};
+use crate::upgrade::UpgradeCoordinator;
 use crate::view::ClusterView;
 
 /// Every running server has sent a heartbeat within this time.
@@ -71,6 +73,7 @@ pub struct Leader {
     lost_replies: LostReplies,
     publisher: Publisher,
     supervisor: Supervisor,
+    upgrade: UpgradeCoordinator,
     /// The proposal in the Raft log for each partition: its precondition, and the index of the entry.
     /// Retransmissions are dropped until that entry is applied.
     proposed_epochs: BTreeMap<PartitionId, (Epoch, u64)>,
@@ -125,6 +128,7 @@ impl Leader {
             lost_replies: LostReplies::new(now),
             publisher: Publisher::default(),
             supervisor,
+            upgrade: UpgradeCoordinator::new(settings.max_feature_version),
             proposed_epochs: BTreeMap::new(),
             proposed_registrations: BTreeMap::new(),
             absence_timeout: settings.absence_timeout,
@@ -143,21 +147,13 @@ impl Leader {
         now: Instant,
     ) {
         self.detect_freeze(now);
+        if !self.upgrade.admit_message(host, consensus.get_state(), &self.address, &message) {
+            return;
+        }
         let ToManager { cluster, sender, reply_address, map_revision, request } = message;
         let state = consensus.get_state();
         if let ManagerRequest::Heartbeat(Heartbeat { sent_at, .. }) = request {
-            let reply = ManagerReply::Heartbeat {
-                store: sender.store,
-                sent_at,
-                // An unregistered server has no peers, and after a restart of all servers the list names every store.
-                suspects: match sender.incarnation {
-                    0 => Vec::new(),
-                    _ => self.liveness.list_suspects(&state.map, now),
-                },
-                wall_time: host.read_wall_clock(),
-                group: consensus.describe_group(self.follower_checks.needs_broadcast(), now),
-                link_check_id: self.liveness.link_checks.latest_id,
-            };
+            let reply = self.build_heartbeat_reply(host, consensus, sender, sent_at, now);
             self.send_reply(host, state, &reply_address, reply);
         }
         if let ManagerRequest::Release { request_id } = request {
@@ -183,7 +179,7 @@ impl Leader {
             ManagerRequest::Heartbeat(heartbeat) => {
                 self.handle_heartbeat(host, consensus, sender, map_revision, heartbeat, now)
             }
-            ManagerRequest::Register { info, boot_id, previous_incarnation } => {
+            ManagerRequest::Register { info, boot_id, previous_incarnation, .. } => {
                 if self.permits_registration(consensus, sender.store, &info, now)
                     && state.is_registration_applicable(sender.store, boot_id, previous_incarnation)
                     && !self.client_addresses.refuse_duplicate(
@@ -253,6 +249,7 @@ impl Leader {
         }
         self.follower_checks.update_checks(consensus, &self.liveness, now);
         self.confirmations.start_read(consensus);
+        self.upgrade.advance_activation(host, consensus, now);
         for command in self.commit_reports.take_commands(now) {
             consensus.propose_command(host, &command);
         }
@@ -352,8 +349,34 @@ impl Leader {
             link_results: self.liveness.link_checks.results.clone(),
             registration_warnings: self.client_addresses.list_warnings(&state, now),
             follower_warnings: self.follower_checks.list_warnings(consensus, now),
+            version_reports: self.upgrade.collect_reports(consensus, now).clone(),
             is_complete: self.liveness.get_listening_duration(now) >= self.absence_timeout,
             state,
+        }
+    }
+
+    fn build_heartbeat_reply(
+        &mut self,
+        host: &mut dyn Host,
+        consensus: &Consensus,
+        sender: Member,
+        sent_at: Instant,
+        now: Instant,
+    ) -> ManagerReply {
+        let (map, mut extensions) = (&consensus.get_state().map, Extensions::default());
+        map.get_versions().write_to(&mut extensions);
+        ManagerReply::Heartbeat {
+            store: sender.store,
+            sent_at,
+            // An unregistered server has no peers, and after a restart of all servers the list names every store.
+            suspects: match sender.incarnation {
+                0 => Vec::new(),
+                _ => self.liveness.list_suspects(map, now),
+            },
+            wall_time: host.read_wall_clock(),
+            group: consensus.describe_group(self.follower_checks.needs_broadcast(), now),
+            link_check_id: self.liveness.link_checks.latest_id,
+            extensions,
         }
     }
 

@@ -41,6 +41,7 @@ mod recovery;
 mod settings;
 mod state;
 mod supervisor;
+mod upgrade;
 mod view;
 
 pub use manager::Manager;

@@ -1,7 +1,7 @@
 //! The settings of one manager.
 
 use rushkv_log::LogSettings;
-use rushkv_types::{Address, Duration};
+use rushkv_types::{Address, Duration, FeatureVersion};
 
 /// The settings of one manager. All managers of a cluster must use the same `election_timeout`.
 #[derive(Clone, Debug)]
@@ -24,6 +24,10 @@ pub struct ManagerSettings {
     pub retained_entry_count: usize,
     /// The sizes of the log's files.
     pub log: LogSettings,
+    /// The highest feature version that the manager supports. The simulator lowers it to emulate an earlier release.
+    pub max_feature_version: FeatureVersion,
+    /// The feature version of a cluster that this manager creates, if all managers support it.
+    pub initial_feature_version: FeatureVersion,
 }
 
 impl ManagerSettings {
@@ -45,6 +49,8 @@ impl Default for ManagerSettings {
             checkpoint_bytes: 4 << 20,
             retained_entry_count: 1024,
             log: LogSettings { segment_bytes: 2 << 20, max_spare_segments: 4, ..LogSettings::default() },
+            max_feature_version: FeatureVersion::LATEST,
+            initial_feature_version: FeatureVersion::LATEST,
         }
     }
 }

@@ -15,6 +15,7 @@ use crate::link_checks::LinkResults;
 use crate::liveness::StoreView;
 use crate::recovery::find_full_copy;
 use crate::state::ClusterState;
+use crate::upgrade::VersionReports;
 
 /// Selects the reported positions that count.
 pub type FindPosition = fn(&StoreView, PartitionId) -> Option<&ReplicaPosition>;
@@ -44,6 +45,7 @@ pub struct ClusterView {
     pub follower_warnings: Vec<String>,
     /// The leader has listened long enough for silence to mean absence.
     pub is_complete: bool,
+    pub version_reports: VersionReports,
 }
 
 impl ClusterView {

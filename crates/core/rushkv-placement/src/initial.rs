@@ -76,6 +76,7 @@ pub fn build_first_configuration(map: &ClusterMap, stores: &[StoreId]) -> Config
         targets: stores.to_vec(),
         log_replicas: Vec::new(),
         preferred_primary: None,
+        extensions: Default::default(),
         committed: EntryId::default(),
     }
 }

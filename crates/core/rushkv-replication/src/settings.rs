@@ -1,7 +1,7 @@
 //! Timeouts and size limits.
 
 use rushkv_log::LogSettings;
-use rushkv_types::{Address, Duration, StoreInfo};
+use rushkv_types::{Address, Duration, FeatureVersion, StoreInfo};
 
 /// The timer resolution while any peer is watched or any partition has work in progress, and otherwise.
 pub(crate) const TICK_INTERVAL: Duration = Duration::from_millis(4);
@@ -88,6 +88,8 @@ pub struct ReplicationSettings {
     pub max_copy_rate: u64,
     /// The interval at which the server compares the digests of one of its partitions.
     pub digest_interval: Duration,
+    /// The highest feature version that the server supports. The simulator lowers it to emulate an earlier release.
+    pub max_feature_version: FeatureVersion,
 }
 
 impl ReplicationSettings {
@@ -108,6 +110,7 @@ impl ReplicationSettings {
             min_copy_rate: 32 << 20,
             max_copy_rate: 128 << 20,
             digest_interval: Duration::from_secs(600),
+            max_feature_version: FeatureVersion::LATEST,
         }
     }
 

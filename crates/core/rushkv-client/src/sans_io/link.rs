@@ -175,8 +175,14 @@ impl Link {
         (self.failure_count, self.has_refused_credentials) = (0, false);
         self.last_ping_at = now;
         if self.is_subscribed {
-            native::write_subscribe_members(&mut self.output);
+            self.write_subscription();
         }
+    }
+
+    /// Appends a subscription. The ping before it makes the feature version arrive before the routes.
+    pub fn write_subscription(&mut self) {
+        self.write_ping();
+        native::write_subscribe_members(&mut self.output);
     }
 
     /// Records that the server sent bytes or drained a full socket buffer.

@@ -50,7 +50,9 @@ use std::collections::{BTreeMap, BinaryHeap};
 
 use rushkv_resp::native::{self, Batch, Call, Envelope, ReadMode, Tag, Watches};
 use rushkv_types::driver::ConnectionId;
-use rushkv_types::{Address, Duration, Epoch, Instant, Random, Slot, WallTime, get_partition};
+use rushkv_types::{
+    Address, Duration, Epoch, FeatureVersion, Instant, Random, Slot, WallTime, get_partition,
+};
 
 pub use self::abandonment::WriteId;
 use self::admission::{Backlog, PeakCapacity};
@@ -175,6 +177,7 @@ pub struct ClientCore<Token> {
     client_id: u64,
     last_sequence: u64,
     clock: ClusterClock,
+    feature_version: FeatureVersion,
     calls: CallTable<Token>,
     /// Empty until the first routes arrive.
     partitions: Vec<PartitionState>,
@@ -214,6 +217,7 @@ impl<Token> ClientCore<Token> {
             random,
             last_sequence: 0,
             clock: ClusterClock::default(),
+            feature_version: FeatureVersion::V0,
             calls: CallTable::new(),
             partitions: Vec::new(),
             backups: Vec::new(),
@@ -325,6 +329,11 @@ impl<Token> ClientCore<Token> {
         let mut links = self.subscriptions.iter().map(|&server| &self.links[server as usize]);
         links.clone().all(|link| link.state != LinkState::Ready)
             && links.any(|link| link.has_refused_credentials)
+    }
+
+    /// Returns the highest active feature version that a server has reported.
+    pub fn get_feature_version(&self) -> FeatureVersion {
+        self.feature_version
     }
 
     /// Returns the counts of events.

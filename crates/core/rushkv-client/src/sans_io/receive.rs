@@ -137,7 +137,8 @@ impl<Token> ClientCore<Token> {
                         link.delay_spread_reads(now, now - link.last_progress_at);
                     }
                 }
-                ServerFrame::Pong(wall_time) => {
+                ServerFrame::Pong(wall_time, version) => {
+                    self.feature_version = self.feature_version.max(version);
                     self.links[server as usize].window.record_pong();
                     self.clock.record_sample(now, server, wall_time);
                 }

@@ -2,7 +2,7 @@
 
 use std::cmp::Reverse;
 
-use rushkv_resp::native::{self, ReadMode};
+use rushkv_resp::native::ReadMode;
 use rushkv_types::{Duration, Instant};
 
 use super::calls::Phase;
@@ -192,7 +192,7 @@ impl<Token> ClientCore<Token> {
         let link = &mut self.links[server as usize];
         link.is_subscribed = true;
         if link.state == LinkState::Ready {
-            native::write_subscribe_members(&mut link.output);
+            link.write_subscription();
         }
         self.subscriptions.push(server);
         self.mark_dirty(server);

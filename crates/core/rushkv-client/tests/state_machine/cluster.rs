@@ -10,7 +10,8 @@ use rushkv_resp::native::{
 use rushkv_resp::peek_request;
 use rushkv_types::driver::ConnectionId;
 use rushkv_types::{
-    Duration, Epoch, Instant, PartitionId, Version, WallTime, compute_slot, get_partition, get_slot_range,
+    Duration, Epoch, FeatureVersion, Instant, PartitionId, Version, WallTime, compute_slot, get_partition,
+    get_slot_range,
 };
 
 use crate::pipelines::StringStore;
@@ -245,7 +246,7 @@ impl Cluster {
         for frame in frames {
             match frame {
                 ClientFrame::Call(call) => self.execute_call(server_index, call, &mut output),
-                ClientFrame::Ping => native::write_pong(&mut output, wall_time),
+                ClientFrame::Ping => native::write_pong(&mut output, wall_time, FeatureVersion::LATEST),
                 ClientFrame::Subscribe | ClientFrame::SubscribeMembers => {
                     connection.is_subscribed = true;
                     output.extend(encode_routes(&self.servers[server_index]));

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 
-use rushkv_types::{Address, Epoch, PartitionId, Version, WallTime};
+use rushkv_types::{Address, Epoch, FeatureVersion, PartitionId, Version, WallTime};
 use serde::{Deserialize, Serialize};
 
 /// An administrative request. A `server` is a client address, a peer address or a store id.
@@ -53,6 +53,9 @@ pub enum AdminRequest {
         /// The new state.
         is_paused: bool,
     },
+    /// Raises the feature version to the latest one, which ends the possibility of a rollback. Repeat it until the reply is
+    /// [`AdminReply::Done`].
+    FinalizeUpgrade,
 }
 
 /// What an operator states for a rebuild of the managers' state.
@@ -115,6 +118,12 @@ pub struct ClusterStatus {
     pub cluster: String,
     /// The map revision.
     pub revision: u64,
+    /// The active feature version.
+    #[serde(default)]
+    pub feature_version: FeatureVersion,
+    /// The version that every node must support. It exceeds `feature_version` during a finalization.
+    #[serde(default)]
+    pub prepared_feature_version: FeatureVersion,
     /// Every partition serves with three members, and no manager is joining, stalled or missing from the group.
     pub healthy: bool,
     /// Copies and role swaps that are in progress or planned.
@@ -163,6 +172,9 @@ pub struct ManagerStatus {
     pub address: Address,
     /// `leader`, `follower`, `learner`, `unverified`, `stalled` or `down`.
     pub state: String,
+    /// The highest feature version that its release supports, if it answers.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub max_feature_version: Option<FeatureVersion>,
 }
 
 /// One server.
@@ -194,6 +206,9 @@ pub struct ServerStatus {
     /// How much longer a server that started or failed recently must work before the balancer uses it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub stable_in_seconds: Option<u64>,
+    /// The highest feature version that its release supports, if it has reported to this leader.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub max_feature_version: Option<FeatureVersion>,
 }
 
 /// One partition. Servers are named by client address.

@@ -8,6 +8,7 @@ mod progress;
 mod requests;
 mod space;
 mod status;
+mod upgrade;
 
 use rushkv_types::SLOT_COUNT;
 use rushkv_types::control::ManagerReply;

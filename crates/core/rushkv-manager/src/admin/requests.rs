@@ -8,6 +8,7 @@ use rushkv_types::{Address, Duration, Instant, PartitionId, REPLICA_COUNT, Store
 
 use super::managers::{confirm_manager_removal, describe_rebuild_refusal, plan_manager_removal};
 use super::status::{build_plan, build_status};
+use super::upgrade::{check_finalization, describe_finalization};
 use super::{AdminReply, AdminRequest, encode_reply_frame, parse_request};
 use crate::consensus::Consensus;
 use crate::leader::{JobResult, Leader, encode_server_frame};
@@ -198,6 +199,11 @@ fn decide_request(view: &ClusterView, request: AdminRequest) -> Result<Decision,
             check_activation(&view.state, record)?;
             set_state(record, StoreState::Active)
         }
+        AdminRequest::FinalizeUpgrade => match describe_finalization(view) {
+            Some(reply) => Decision::Reply(reply),
+            None if !view.is_complete => Decision::Postpone,
+            None => Decision::Apply(AdminAction::PrepareVersion(check_finalization(view)?)),
+        },
         _ if !view.is_complete => Decision::Postpone,
         AdminRequest::Drain { server } => {
             let record = find_server(&view.state, &server)?;

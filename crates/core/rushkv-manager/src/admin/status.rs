@@ -9,6 +9,7 @@ use super::health::add_health;
 use super::managers::is_group_complete;
 use super::progress::PROGRESS_TIMEOUT;
 use super::space::{describe_exhausted_disks, has_full_disk, list_space_warnings};
+use super::upgrade::add_versions;
 use super::{
     AdminReply, ClusterStatus, CopyStatus, ManagerStatus, PartitionStatus, PlannedMove, ServerStatus,
 };
@@ -92,7 +93,7 @@ pub fn build_status(
         events: state.events.iter_events().cloned().collect(),
         ..ClusterStatus::default()
     };
-    add_health(view, &plan, status)
+    add_versions(view, add_health(view, &plan, status))
 }
 
 /// Describes the moves that the planner would make, even while the balancer is paused.

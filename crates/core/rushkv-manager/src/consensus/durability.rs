@@ -6,11 +6,14 @@
 //! Replay cannot distinguish a damaged last batch from a torn write, so a batch counts only once it is *confirmed*: a
 //! later one is synced. Dropping the last batch then loses no vote or acknowledged entry.
 
+use std::sync::Arc;
+
 use rushkv_log::{BatchNumber, Log, LogCompletion, LogPosition, replay_log};
 use rushkv_types::driver::{Host, JobLane, JobOutput};
+use rushkv_types::extension::Extensions;
 use rushkv_types::frame::append_value;
 use rushkv_types::storage::{Disk, StorageError, StorageResult};
-use rushkv_types::{Instant, Random};
+use rushkv_types::{FeatureVersion, Instant, Random};
 
 use super::format1;
 use super::raft::{Entry, HardState, Image, Record};
@@ -19,15 +22,19 @@ use crate::ManagerSettings;
 const STATE_FILE: &str = "manager-state";
 const TEMPORARY_FILE: &str = "manager-state.new";
 const DAMAGED_SUFFIX: &str = ".damaged";
-/// Version 2 lacks only some commands.
-const FORMAT_VERSION: u8 = 3;
+/// The image is followed by the extensions of its state.
+const FORMAT_VERSION: u8 = 4;
+/// The format of a state without extensions, as at feature version 0. Version 2 lacks only some commands.
+const PLAIN_FORMAT_VERSION: u8 = 3;
+/// Starts a record of an image and its extensions. Release 0.3.0 would drop the extensions after [`Record::Image`].
+const EXTENDED_IMAGE_KIND: u8 = 127;
 /// A batch occupies at least one block of the log, so small records fill it faster than their bytes show.
 const MAX_BATCHES_PER_CHECKPOINT: BatchNumber = 4096;
 
 /// Decodes a log record of one format.
 type RecordDecoder = fn(&[u8]) -> postcard::Result<Record>;
 
-struct CheckpointResult(StorageResult<LogPosition>);
+struct CheckpointResult(StorageResult<(LogPosition, FeatureVersion)>);
 
 enum Checkpoint {
     Idle,
@@ -47,6 +54,8 @@ pub struct DurableLog {
     last_batch: BatchNumber,
     /// The last batch before the latest checkpoint.
     checkpoint_batch: BatchNumber,
+    /// The prepared version in the state file.
+    stored_version: FeatureVersion,
 }
 
 impl DurableLog {
@@ -92,6 +101,9 @@ impl DurableLog {
             image.is_damaged = true;
         }
         check_identity(&image, settings)?;
+        let stored_version = image.state.map.get_versions().prepared;
+        let support = settings.max_feature_version.check_support(stored_version, "the data directory");
+        support.map_err(StorageError::Corrupt)?;
         let (log, position) = Log::create(disk, settings.log, random.draw_u64(), old_position)?;
         write_state_file(disk, position, &image)?;
         let durable_log = Self {
@@ -102,16 +114,21 @@ impl DurableLog {
             bytes_since_checkpoint: 0,
             last_batch: 0,
             checkpoint_batch: 0,
+            stored_version,
         };
         Ok((durable_log, image))
     }
 
     /// Buffers `record`.
     pub fn append_record(&mut self, record: &Record) {
-        let mut bytes = Vec::new();
-        append_value(&mut bytes, record);
+        let bytes = encode_record(record);
         self.bytes_since_checkpoint += bytes.len();
         self.last_batch = self.log.append_record(&[&bytes]);
+    }
+
+    /// Returns the prepared feature version in the state file.
+    pub fn get_stored_version(&self) -> FeatureVersion {
+        self.stored_version
     }
 
     /// Returns the batch that holds the latest record.
@@ -130,13 +147,19 @@ impl DurableLog {
     }
 
     /// Submits buffered records, advances the checkpoint, and returns the time of the next required call.
-    /// `build_image` must return the state after the latest record.
-    pub fn flush_records(&mut self, host: &mut dyn Host, build_image: impl FnOnce() -> Image) -> Instant {
+    /// `build_image` must return the state after the latest record, whose prepared feature version is `version`.
+    pub fn flush_records(
+        &mut self,
+        host: &mut dyn Host,
+        version: FeatureVersion,
+        build_image: impl FnOnce() -> Image,
+    ) -> Instant {
         if let Some(position) = self.initial_position.take() {
             self.log.trim_segments(host, position);
         }
         let is_due = self.bytes_since_checkpoint >= self.checkpoint_bytes
-            || self.last_batch - self.checkpoint_batch >= MAX_BATCHES_PER_CHECKPOINT;
+            || self.last_batch - self.checkpoint_batch >= MAX_BATCHES_PER_CHECKPOINT
+            || version != self.stored_version && self.last_batch > self.checkpoint_batch;
         self.checkpoint = match std::mem::replace(&mut self.checkpoint, Checkpoint::Idle) {
             Checkpoint::Idle if is_due => {
                 (self.bytes_since_checkpoint, self.checkpoint_batch) = (0, self.last_batch);
@@ -148,7 +171,9 @@ impl DurableLog {
                     JobLane::EngineWrite,
                     Box::new(move |storage| {
                         let result = write_state_file(storage.disk, position, &image);
-                        Box::new(CheckpointResult(result.map(|()| position)))
+                        Box::new(CheckpointResult(
+                            result.map(|()| (position, image.state.map.get_versions().prepared)),
+                        ))
                     }),
                 );
                 Checkpoint::Writing
@@ -172,7 +197,8 @@ impl DurableLog {
         };
         self.checkpoint = Checkpoint::Idle;
         match result {
-            Ok(position) => {
+            Ok((position, version)) => {
+                self.stored_version = version;
                 host.count_event("manager_checkpoint_written");
                 self.log.trim_segments(host, position);
             }
@@ -211,8 +237,29 @@ fn check_identity(image: &Image, settings: &ManagerSettings) -> StorageResult<()
     }
 }
 
+fn encode_record(record: &Record) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    match record {
+        Record::Image(image) if image.state.map.get_versions().has_extensible_storage() => {
+            append_value(&mut bytes, &(EXTENDED_IMAGE_KIND, image, image.state.collect_extensions()))
+        }
+        _ => append_value(&mut bytes, record),
+    }
+    bytes
+}
+
 fn decode_record(bytes: &[u8]) -> postcard::Result<Record> {
-    postcard::from_bytes(bytes)
+    match bytes {
+        [EXTENDED_IMAGE_KIND, body @ ..] => {
+            postcard::from_bytes(body).and_then(restore_extensions).map(Record::Image)
+        }
+        _ => postcard::from_bytes(bytes),
+    }
+}
+
+fn restore_extensions((mut image, extensions): (Image, Extensions)) -> postcard::Result<Image> {
+    let result = Arc::make_mut(&mut image.state).restore_extensions(&extensions);
+    result.map(|()| image).map_err(|_| postcard::Error::DeserializeBadEncoding)
 }
 
 /// Applies one record to `image`, or returns `None` if it is malformed or does not continue the log.
@@ -267,8 +314,8 @@ fn read_state_file(disk: &dyn Disk) -> StorageResult<Option<(LogPosition, Image,
     let convert_error = |error| StorageError::Corrupt(format!("{STATE_FILE}: {error}"));
     match contents {
         Some(([2..=FORMAT_VERSION, body @ ..], _)) => {
-            let (position, image) = postcard::from_bytes(body).map_err(convert_error)?;
-            Ok(Some((position, image, decode_record)))
+            let (position, contents) = postcard::from_bytes(body).map_err(convert_error)?;
+            Ok(Some((position, restore_extensions(contents).map_err(convert_error)?, decode_record)))
         }
         Some(([1, body @ ..], _)) => {
             let (position, image) = format1::decode_state_file(body).map_err(convert_error)?;
@@ -286,8 +333,9 @@ fn read_state_file(disk: &dyn Disk) -> StorageResult<Option<(LogPosition, Image,
 }
 
 fn write_state_file(disk: &dyn Disk, position: LogPosition, image: &Image) -> StorageResult<()> {
-    let mut bytes = vec![FORMAT_VERSION];
-    append_value(&mut bytes, &(position, image));
+    let extensions = image.state.collect_extensions();
+    let mut bytes = vec![if extensions.is_empty() { PLAIN_FORMAT_VERSION } else { FORMAT_VERSION }];
+    append_value(&mut bytes, &(position, image, extensions));
     bytes.extend_from_slice(&crc32c::crc32c(&bytes).to_le_bytes());
     write_temporary_file(disk, &bytes)?;
     disk.rename_file(TEMPORARY_FILE, STATE_FILE)?;

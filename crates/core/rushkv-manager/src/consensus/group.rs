@@ -66,7 +66,8 @@ impl Consensus {
         let size = InitialSize { partition_count, server_count, manager_count: others.len() as u32 + 1 };
         let (cluster, id) = (ClusterId(self.random.draw_u64()), self.random.draw_u64() | 1);
         tracing::info!(%cluster, "created the cluster");
-        let state = ClusterState::create_cluster(cluster, size, id, self.settings.address.clone());
+        let mut state = ClusterState::create_cluster(cluster, size, id, self.settings.address.clone());
+        self.choose_initial_versions(now).write_to(&mut state.map.extensions);
         self.lead_new_group(id, state, now);
         Ok(())
     }
@@ -155,7 +156,11 @@ impl Consensus {
                     Some(peer) if is_voter(&peer.hello.applied_members, *id) => "unverified",
                     Some(_) => "learner",
                 };
-                ManagerStatus { address: record.address.clone(), state: state.to_owned() }
+                ManagerStatus {
+                    address: record.address.clone(),
+                    state: state.to_owned(),
+                    max_feature_version: None,
+                }
             })
             .collect();
         statuses.sort_by(|left, right| left.address.cmp(&right.address));
@@ -323,6 +328,7 @@ impl Consensus {
             members: self.raft.log.get_members().clone(),
             quorum_round_trip: self.measure_quorum_round_trip(now),
             linked_managers: Some(self.peers.iter_announcements(now).map(|(_, peer)| peer.id).collect()),
+            extensions: self.get_own_versions().build_extensions(),
         };
         let mut addresses = self.list_configured_addresses();
         addresses.extend(self.raft.log.get_members().values().map(|record| record.address.clone()));
@@ -443,6 +449,8 @@ impl Consensus {
                 None => {
                     let other_count = members.values().filter(|record| record.address != *address).count();
                     (peer.group.is_none()
+                        && peer.hello.get_versions().supported
+                            >= self.get_state().map.get_versions().prepared
                         && *address != self.settings.address
                         && other_count < MAX_MANAGER_COUNT)
                         .then(|| ManagerChange::AddLearner(peer.id, address.clone()))

@@ -5,6 +5,7 @@
 //! removes that assumption, and [`group`] replaces managers that lost theirs.
 
 mod durability;
+mod feature_version;
 mod format1;
 mod group;
 mod lag;
@@ -182,7 +183,8 @@ impl Consensus {
         host: &mut dyn Host,
         mut body: &[u8],
     ) -> Result<Option<Vec<u8>>, FrameError> {
-        let envelope: Envelope = take_value(&mut body)?;
+        let mut envelope: Envelope = take_value(&mut body)?;
+        envelope.body = envelope.body.resolve_extensions()?;
         let now = host.read_clock();
         // An expired round of an election must end before a vote is counted.
         self.run_ticks(host, now);
@@ -217,7 +219,7 @@ impl Consensus {
             Body::Raft(Message { content: Content::VoteGranted, .. })
                 if !self.raft.is_in_current_round(envelope.echo.time) => {}
             Body::Raft(message) if is_same_group => self.step_message(host, envelope.sender_id, message, now),
-            Body::Raft(_) => {}
+            Body::Raft(_) | Body::ExtendedSnapshot(..) => {}
             Body::Forward(frame) => return Ok((!is_foreign).then_some(frame)),
         }
         Ok(None)
@@ -279,12 +281,14 @@ impl Consensus {
         {
             self.send_message(host, message, now);
         }
-        self.raft.log.apply_entries(self.settings.retained_entry_count, effects)
+        self.raft.log.apply_entries(self.settings.retained_entry_count, effects)?;
+        self.check_version_support()
     }
 
     /// Submits buffered writes, and returns the time of the next required turn.
     pub fn flush_writes(&mut self, host: &mut dyn Host) -> Instant {
-        let log_deadline = self.log.flush_records(host, || self.raft.log.build_image());
+        let version = self.get_state().map.get_versions().prepared;
+        let log_deadline = self.log.flush_records(host, version, || self.raft.log.build_image());
         log_deadline.min(self.raft.get_deadline()).min(self.next_tick_at).min(self.next_hello_at)
     }
 
@@ -395,7 +399,7 @@ impl Consensus {
             announcements.find(|(_, peer)| peer.id == message.receiver).map(|(address, _)| address)
         });
         if let Some(address) = address {
-            self.send_body(host, address, Body::Raft(message));
+            self.send_body(host, address, Body::from_message(message));
         }
     }
 

@@ -1,10 +1,13 @@
 //! The frames between managers.
 
-use rushkv_types::control::deserialize_or_default;
-use rushkv_types::{Address, Duration, Instant};
+use std::sync::Arc;
+
+use rushkv_types::extension::Extensions;
+use rushkv_types::frame::FrameError;
+use rushkv_types::{Address, Duration, Instant, NodeVersions};
 use serde::{Deserialize, Serialize};
 
-use super::raft::{LogPoint, Message};
+use super::raft::{Content, LogPoint, Message};
 use crate::reach::Reach;
 use crate::state::{GroupId, ManagerId, Members};
 
@@ -36,6 +39,32 @@ pub enum Body {
     Raft(Message),
     /// A server's frame, for a manager whose address the server may not know.
     Forward(#[serde(with = "serde_bytes")] Vec<u8>),
+    /// A snapshot and the extensions of its state. Release 0.3.0 would drop the extensions after [`Self::Raft`].
+    ExtendedSnapshot(Message, Extensions),
+}
+
+impl Body {
+    /// Returns the body that carries `message`.
+    pub fn from_message(message: Message) -> Self {
+        let Content::Snapshot { state, .. } = &message.content else { return Self::Raft(message) };
+        let extensions = state.collect_extensions();
+        if extensions.is_empty() { Self::Raft(message) } else { Self::ExtendedSnapshot(message, extensions) }
+    }
+
+    /// Validates the extensions of a received body, and turns an extended snapshot into [`Self::Raft`].
+    pub fn resolve_extensions(self) -> Result<Self, FrameError> {
+        match self {
+            Self::Hello(ref hello) => NodeVersions::read_from(&hello.extensions).map(|_| self),
+            Self::ExtendedSnapshot(mut message, extensions) => {
+                let Content::Snapshot { state, .. } = &mut message.content else {
+                    return Err(FrameError::InvalidValue);
+                };
+                Arc::make_mut(state).restore_extensions(&extensions)?;
+                Ok(Self::Raft(message))
+            }
+            body => Ok(body),
+        }
+    }
 }
 
 /// The state that each manager announces periodically.
@@ -61,7 +90,14 @@ pub struct Hello {
     pub members: Members,
     /// The round trip in which the sender reaches a majority of the voters, if it does.
     pub quorum_round_trip: Option<Duration>,
-    /// The managers of which the sender has a valid hello. Earlier releases end the frame before this field.
-    #[serde(deserialize_with = "deserialize_or_default")]
+    /// The managers of which the sender has a valid hello. Every sender includes it.
     pub linked_managers: Option<Vec<ManagerId>>,
+    pub extensions: Extensions,
+}
+
+impl Hello {
+    /// Returns the sender's feature versions.
+    pub fn get_versions(&self) -> NodeVersions {
+        NodeVersions::read_from(&self.extensions).expect("extensions are validated on receipt")
+    }
 }

@@ -15,8 +15,8 @@ use std::collections::BTreeMap;
 
 use rushkv_types::survey::{LOST_HISTORY_INCREMENT, ReplicaSummary, SurveyReport};
 use rushkv_types::{
-    ClusterMap, Configuration, EntryId, Epoch, Member, REPLICA_COUNT, SLOT_COUNT, StoreId, StoreInfo,
-    StoreRecord, StoreState,
+    ClusterMap, ClusterVersions, Configuration, EntryId, Epoch, Member, REPLICA_COUNT, SLOT_COUNT, StoreId,
+    StoreInfo, StoreRecord, StoreState,
 };
 
 use crate::admin::RebuildOptions;
@@ -33,6 +33,8 @@ pub struct Evidence {
     pub options: RebuildOptions,
     /// The newest map.
     pub map: ClusterMap,
+    /// The highest feature versions of this manager and of any report.
+    pub versions: ClusterVersions,
     pub reports: BTreeMap<StoreId, ServerReport>,
 }
 
@@ -173,7 +175,9 @@ impl Evidence {
             };
         let partitions =
             self.collect_logs()?.iter().enumerate().map(build_configuration).collect::<Result<_, _>>()?;
-        Ok(ClusterMap { revision: floor, stores, partitions })
+        let mut extensions = self.map.extensions.clone();
+        self.versions.write_to(&mut extensions);
+        Ok(ClusterMap { revision: floor, stores, partitions, extensions })
     }
 
     /// Returns a configuration whose members are the stores with the latest `logs`, all unverified.
@@ -230,6 +234,7 @@ impl Evidence {
                 .collect(),
             targets: members.iter().map(|member| member.store).collect(),
             preferred_primary: None,
+            extensions: old.map(|configuration| configuration.extensions.clone()).unwrap_or_default(),
             committed,
         })
     }

@@ -18,7 +18,9 @@ use rushkv_types::control::{FromManager, ManagerReply, ManagerRequest, ToManager
 use rushkv_types::driver::{FrameLane, Host};
 use rushkv_types::frame::{FrameKind, encode_frame};
 use rushkv_types::survey::SurveyRequest;
-use rushkv_types::{Address, ClusterId, ClusterMap, Duration, Instant, MapDelta, StoreId};
+use rushkv_types::{
+    Address, ClusterId, ClusterMap, ClusterVersions, Duration, Instant, MapDelta, NodeVersions, StoreId,
+};
 
 use crate::ManagerSettings;
 use crate::admin::RebuildOptions;
@@ -73,7 +75,7 @@ impl Survey {
             advanced_at: now,
             next_request_at: now,
             addresses: BTreeMap::new(),
-            evidence: Evidence { options, map, reports: BTreeMap::new() },
+            evidence: Evidence { options, versions: map.get_versions(), map, reports: BTreeMap::new() },
         }
     }
 
@@ -100,9 +102,11 @@ impl Survey {
         if report.survey_id != self.request_id || self.is_answered(store) {
             return;
         }
+        let Ok(versions) = ClusterVersions::read_from(&report.extensions) else { return };
+        self.evidence.versions = self.evidence.versions.merge_with(versions);
         let mut report = report.as_ref().clone();
-        if let Some(map) = report.map.take().filter(|map| map.revision > self.evidence.map.revision) {
-            if !is_map_valid(&map) {
+        if let Some(mut map) = report.map.take().filter(|map| map.revision > self.evidence.map.revision) {
+            if !is_map_valid(&map) || map.restore_extensions(&report.extensions).is_err() {
                 return;
             }
             self.evidence.map = map;
@@ -184,11 +188,14 @@ impl Survey {
         };
         let encode_request = |map_revision| {
             let managers = settings.managers.clone();
+            let versions =
+                NodeVersions { supported: settings.max_feature_version, ..NodeVersions::default() };
             let reply = ManagerReply::Survey(SurveyRequest {
                 survey_id: self.request_id,
                 map_revision,
                 min_revision,
                 managers,
+                extensions: versions.build_extensions(),
             });
             encode_frame(
                 FrameKind::FromManager,
@@ -226,6 +233,7 @@ fn is_map_valid(map: &ClusterMap) -> bool {
         revision: map.revision,
         stores: map.stores.values().cloned().collect(),
         partitions: map.iter_partition_ids().zip(map.partitions.iter().cloned()).collect(),
+        ..MapDelta::default()
     };
     ClusterMap::default().is_delta_valid(&delta)
         && map.stores.iter().all(|(store, record)| *store == record.member.store)

@@ -37,6 +37,7 @@ impl From<Configuration> for rushkv_types::Configuration {
             log_replicas: Vec::new(),
             targets: old.targets,
             preferred_primary: old.preferred_primary,
+            extensions: Default::default(),
             committed: old.committed,
         }
     }
@@ -75,7 +76,12 @@ struct ClusterMap {
 
 impl From<ClusterMap> for rushkv_types::ClusterMap {
     fn from(old: ClusterMap) -> Self {
-        Self { revision: old.revision, stores: old.stores, partitions: convert_all(old.partitions) }
+        Self {
+            revision: old.revision,
+            stores: old.stores,
+            partitions: convert_all(old.partitions),
+            ..Self::default()
+        }
     }
 }
 

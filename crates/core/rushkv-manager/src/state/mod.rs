@@ -6,6 +6,7 @@
 mod commit_floors;
 mod configuration;
 mod events;
+mod feature_version;
 pub mod format1;
 mod managers;
 mod rebuild;
@@ -15,9 +16,10 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use rushkv_placement::Move;
 use rushkv_types::control::Proposal;
+use rushkv_types::extension::Extensions;
 use rushkv_types::{
-    Address, ClusterId, ClusterMap, EntryId, Epoch, MapDelta, Member, PartitionId, StoreId, StoreInfo,
-    StoreState, WallTime,
+    Address, ClusterId, ClusterMap, EntryId, Epoch, FeatureVersion, MapDelta, Member, PartitionId, StoreId,
+    StoreInfo, StoreState, WallTime,
 };
 use serde::{Deserialize, Serialize};
 
@@ -83,6 +85,8 @@ pub enum AdminAction {
     /// How format 2 stores [`Self::ForceRecoveries`].
     AcceptDataLoss(Vec<Recovery>),
     ForceRecoveries(Vec<ForcedRecovery>),
+    /// Starts a finalization.
+    PrepareVersion(FeatureVersion),
 }
 
 /// The body of a Raft entry.
@@ -117,6 +121,11 @@ pub enum Command {
     /// Committed entries that primaries have reported. Changes no epoch and no revision.
     RecordCommits(Vec<(PartitionId, EntryId)>),
     Release(Release),
+    /// Ends a finalization. Every store of the map at `map_revision` has stored `version`.
+    ActivateVersion {
+        version: FeatureVersion,
+        map_revision: u64,
+    },
 }
 
 /// What the leader must do after commands were applied.
@@ -165,6 +174,9 @@ pub struct ClusterState {
     pub counters: Counters,
     pub events: EventLog,
     admin_replies: VecDeque<(u64, String)>,
+    /// Stored and sent after the state, from feature version 1 on. See [`Self::collect_extensions`].
+    #[serde(skip)]
+    pub extensions: Extensions,
 }
 
 impl ClusterState {
@@ -214,6 +226,9 @@ impl ClusterState {
             Command::ProbeDisk => {}
             Command::RecordCommits(commits) => self.record_commits(commits),
             Command::Release(release) => self.release_store(release, effects),
+            Command::ActivateVersion { version, map_revision } => {
+                self.activate_version(version, map_revision, effects)
+            }
         }
     }
 
@@ -241,16 +256,15 @@ impl ClusterState {
     /// Returns every record that changed after `base_revision`.
     pub fn build_delta(&self, base_revision: u64) -> MapDelta {
         let stores = self.store_revisions.iter().filter(|(_, revision)| **revision > base_revision);
-        let partitions = self.partition_revisions.iter().enumerate();
-        MapDelta {
+        let partitions = self
+            .map
+            .iter_partition_ids()
+            .filter(|&partition| self.partition_revisions[partition] > base_revision);
+        self.map.build_delta(
             base_revision,
-            revision: self.map.revision,
-            stores: stores.map(|(store, _)| self.map.stores[store].clone()).collect(),
-            partitions: partitions
-                .filter(|(_, revision)| **revision > base_revision)
-                .map(|(index, _)| (PartitionId::from_index(index), self.map.partitions[index].clone()))
-                .collect(),
-        }
+            stores.map(|(store, _)| self.map.stores[store].clone()).collect(),
+            partitions,
+        )
     }
 
     /// Returns the number of partitions in the delta from `base_revision`.
@@ -291,6 +305,12 @@ impl ClusterState {
             AdminAction::SetInitialSize { partition_count, server_count } => {
                 self.initial_size = InitialSize { partition_count, server_count, ..self.initial_size };
                 return AdminReply::Pending { message: format!("waiting for {server_count} servers") };
+            }
+            AdminAction::PrepareVersion(version) => {
+                self.prepare_version(version);
+                let message = format!("preparing feature version {version}");
+                self.events.record_event(format!("operator: {message}"), None, effects);
+                return AdminReply::Pending { message };
             }
             AdminAction::AcceptDataLoss(recoveries) => {
                 let plans =

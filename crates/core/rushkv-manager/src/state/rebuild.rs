@@ -26,6 +26,7 @@ impl ClusterState {
             is_balance_paused: self.is_balance_paused,
             counters: self.counters,
             events: self.events.clone(),
+            extensions: self.extensions.clone(),
             ..Self::create_cluster(cluster, size, founder.0, founder.1)
         };
         for configuration in &map.partitions {

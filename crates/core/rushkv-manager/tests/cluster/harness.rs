@@ -16,8 +16,8 @@ use rushkv_types::frame::{FrameKind, encode_frame, split_frame, take_value};
 use rushkv_types::storage::Storage;
 use rushkv_types::survey::SurveyReport;
 use rushkv_types::{
-    ClusterId, ClusterMap, Configuration, Duration, EntryId, Epoch, Instant, Member, PartitionId, Random,
-    StoreId, StoreInfo, Version, WallTime,
+    ClusterId, ClusterMap, Configuration, Duration, EntryId, Epoch, FeatureVersion, Instant, Member,
+    NodeVersions, PartitionId, Random, StoreId, StoreInfo, Version, WallTime,
 };
 
 use crate::disk::MemoryDisk;
@@ -252,7 +252,7 @@ impl Cluster {
     pub fn send_registration_of_copy(&mut self, index: usize) {
         let previous_incarnation = std::mem::take(&mut self.servers[index].member.incarnation);
         let info = build_store_info(index);
-        self.send_request(index, ManagerRequest::Register { info, boot_id: 1, previous_incarnation });
+        self.send_request(index, build_registration(info, 1, previous_incarnation));
         self.servers[index].member.incarnation = previous_incarnation;
     }
 
@@ -475,15 +475,28 @@ impl Cluster {
             positions: positions.filter(|_| !server.withholds_positions).collect(),
             positions_revision: if server.withholds_positions { 0 } else { server.map.revision },
             is_unfit: server.is_unfit,
+            extensions: SERVER_VERSIONS.build_extensions(),
             ..Heartbeat::default()
         };
         let info = build_store_info(index);
         let record = server.map.stores.get(&server.member.store);
         let previous_incarnation = record.map_or(0, |record| record.member.incarnation);
         let registration = (server.cluster.is_some() && server.member.incarnation == 0)
-            .then_some(ManagerRequest::Register { info, boot_id: server.boot_id, previous_incarnation });
+            .then(|| build_registration(info, server.boot_id, previous_incarnation));
         self.send_request(index, ManagerRequest::Heartbeat(heartbeat));
         registration.into_iter().for_each(|request| self.send_request(index, request));
+    }
+}
+
+const SERVER_VERSIONS: NodeVersions =
+    NodeVersions { supported: FeatureVersion::LATEST, stored: FeatureVersion::LATEST };
+
+fn build_registration(info: StoreInfo, boot_id: u64, previous_incarnation: u64) -> ManagerRequest {
+    ManagerRequest::Register {
+        info,
+        boot_id,
+        previous_incarnation,
+        extensions: SERVER_VERSIONS.build_extensions(),
     }
 }
 

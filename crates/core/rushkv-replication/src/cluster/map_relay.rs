@@ -58,14 +58,8 @@ impl MapRelay {
 
     pub fn build_delta(&self, map: &ClusterMap, base_revision: u64) -> MapDelta {
         let stores = map.stores.values().filter(|_| self.stores_revision > base_revision);
-        let changed =
-            map.iter_configurations().filter(|(id, _)| self.partition_revisions[*id] > base_revision);
-        let partitions = changed.map(|(partition, configuration)| (partition, configuration.clone()));
-        MapDelta {
-            base_revision,
-            revision: map.revision,
-            stores: stores.cloned().collect(),
-            partitions: partitions.collect(),
-        }
+        let partitions =
+            map.iter_partition_ids().filter(|&partition| self.partition_revisions[partition] > base_revision);
+        map.build_delta(base_revision, stores.cloned().collect(), partitions)
     }
 }

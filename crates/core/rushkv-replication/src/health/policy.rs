@@ -220,6 +220,7 @@ mod tests {
             log_replicas: Vec::from_iter((fitness == Fitness::LogReplica).then_some(StoreId(0))),
             targets: targets.chain([StoreId(0)]).collect(),
             preferred_primary: None,
+            extensions: Default::default(),
             committed: EntryId::default(),
         };
         let change = choose_change(&PrimaryView {

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use rushkv_types::driver::{Job, JobLane};
 use rushkv_types::storage::{Storage, StorageError};
-use rushkv_types::{ClusterMap, Duration, Instant, Member, PartitionId, Random, ReplicaId};
+use rushkv_types::{ClusterMap, Duration, FeatureVersion, Instant, Member, PartitionId, Random, ReplicaId};
 
 use super::peers::{PeerIndex, Peers};
 use crate::clock::{Clock, RunTime};
@@ -93,6 +93,12 @@ impl Context {
             pending_job_count: 0,
             events: Vec::new(),
         }
+    }
+
+    /// Returns the cluster's active feature version, as far as this store has learned it.
+    #[inline]
+    pub fn get_feature_version(&self) -> FeatureVersion {
+        self.checkpoint.versions.active
     }
 
     pub fn get_run_time(&self) -> RunTime {

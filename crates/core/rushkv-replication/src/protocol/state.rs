@@ -1,5 +1,6 @@
 //! The state of one replica that does not depend on its role.
 
+use rushkv_types::extension::Extensions;
 use rushkv_types::storage::is_continued_payload;
 use rushkv_types::{Configuration, EntryId, Epoch, Instant, PartitionId, ReplicaId, Version};
 
@@ -45,6 +46,8 @@ pub(crate) struct ReplicaState {
     pub is_attaching: bool,
     /// The latest recovery with data loss that this replica's history includes.
     pub recovery_epoch: Epoch,
+    /// Stored with the catalog record, from feature version 1 on.
+    pub extensions: Extensions,
     /// The catalog record is out of date.
     pub is_dirty: bool,
     /// The epoch of the configuration that the role reflects.

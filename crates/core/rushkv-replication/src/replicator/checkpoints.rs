@@ -52,6 +52,7 @@ impl ReplicaState {
             committed_entries: self.log.get_range(self.applied_version, version),
             tail: self.log.get_range(version, self.log.get_last().version),
             needs_digest: digest_version.is_some(),
+            extensions: self.extensions.clone(),
         })
     }
 }
@@ -92,6 +93,8 @@ impl Replicator {
             if state.disk_space.level == SpaceLevel::Full { 0 } else { TOMBSTONE_BUDGET_BYTES };
         Box::new(Checkpoint {
             store_record,
+            versions: state.versions,
+            extensions: state.extensions.clone(),
             updates,
             retired: std::mem::take(&mut state.retired),
             tombstone_budget_bytes,
@@ -171,6 +174,8 @@ impl Replicator {
         context.checkpoint.expected_duration = duration.max(context.checkpoint.expected_duration / 2);
         context.checkpoint.has_changed_sizes = true;
         context.checkpoint.stored_cluster = checkpoint.store_record.cluster;
+        context.checkpoint.stored_version = checkpoint.versions.prepared;
+        context.checkpoint.stored_extensions = checkpoint.filter_extensions(&checkpoint.extensions);
         context.checkpoint.has_unbounded_damage =
             checkpoint.store_record.first_intact_incarnation == UNKNOWN_INCARNATION;
         context.checkpoint.stored_position = Some(checkpoint.store_record.log_position);

@@ -4,6 +4,7 @@ mod backup_reads;
 mod checkpoints;
 mod completions;
 mod configurations;
+mod feature_version;
 mod former_times;
 mod forwarding;
 mod link_check;
@@ -95,6 +96,9 @@ impl Replicator {
         settings.assert_valid();
         let mut random = Random::new(seed);
         let recovered = read_store(storage)?;
+        let support =
+            settings.max_feature_version.check_support(recovered.versions.prepared, "the data directory");
+        support.map_err(StorageError::Corrupt)?;
         check_store_marker(storage.disk, recovered.store)?;
         if recovered.first_intact_incarnation == UNKNOWN_INCARNATION {
             tracing::warn!("the log is damaged; replicas will be repaired from other members");
@@ -124,6 +128,8 @@ impl Replicator {
         let context = &mut replicator.context;
         context.checkpoint.first_intact_incarnation = recovered.first_intact_incarnation;
         context.checkpoint.cluster = recovered.cluster;
+        (context.checkpoint.versions, context.checkpoint.extensions) =
+            (recovered.versions, recovered.extensions);
         let ids = recovered.replicas.values().map(|state| state.id).chain(recovered.retired.iter().copied());
         context.last_replica_id = ids.max().unwrap_or_default();
         recovered.retired.into_iter().for_each(|replica| context.checkpoint.retire_replica(replica));
@@ -138,6 +144,7 @@ impl Replicator {
             replica.applying_version = replica.applied_version;
             replica.recovery_epoch = state.recovery_epoch;
             replica.log = state.log;
+            replica.extensions = state.extensions;
             replica.is_dirty = true;
         }
         let mut checkpoint = replicator.capture_checkpoint(log_position);

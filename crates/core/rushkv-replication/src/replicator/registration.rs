@@ -16,6 +16,7 @@ use rushkv_types::{
     Address, ClusterId, Instant, MapDelta, PartitionId, StoreId, StoreState, Version, WallTime,
 };
 
+use super::feature_version::is_release_refusal;
 use crate::clock::RunTime;
 use crate::cluster::manager_link::compute_rate;
 use crate::health::classifier::Health;
@@ -57,6 +58,7 @@ impl Replicator {
         let is_answer = matches!(message.reply, ManagerReply::Heartbeat { store, .. } if store == own_store);
         let checkpoint = &mut self.context.checkpoint;
         match (checkpoint.cluster, message.cluster) {
+            _ if is_release_refusal(&message.reply) => return,
             (Some(local), Some(remote)) if local == remote => {}
             (None, Some(remote)) if is_answer => {
                 checkpoint.cluster = Some(remote);
@@ -71,6 +73,11 @@ impl Replicator {
             // The random request id shows that the reply is meant for this process.
             (None, _) | (_, None) if matches!(message.reply, ManagerReply::Admin { .. }) => {}
             _ => return host.count_event("replication_foreign_manager_ignored"),
+        }
+        match self.check_manager_versions(host, &message.reply) {
+            Ok(true) => {}
+            Ok(false) => return,
+            Err(_) => return host.count_event("replication_invalid_frame"),
         }
         match message.reply {
             ManagerReply::Heartbeat { sent_at, suspects, wall_time, group, link_check_id, .. }
@@ -220,6 +227,7 @@ impl Replicator {
             let changed_partitions = (was_registered && !has_lost_store).then_some(&partitions[..]);
             self.log_markers.update_lost_members(context, changed_partitions);
         }
+        self.adopt_versions(self.context.map.get_versions());
         if was_registered && !has_store_changes {
             self.apply_configurations(partitions.iter().copied());
         } else if was_registered {
@@ -268,6 +276,7 @@ impl Replicator {
             unreachable_learners: self.list_unreachable_learners(),
             link_report: Some(self.link_check.report.clone()),
             has_clock_disagreement,
+            extensions: self.build_version_extensions(),
         };
         self.send_to_manager(host, ManagerRequest::Heartbeat(heartbeat), false);
         let context = &self.context;
@@ -283,6 +292,7 @@ impl Replicator {
                 info: context.settings.info.clone(),
                 boot_id: self.boot_id,
                 previous_incarnation: record.map_or(0, |record| record.member.incarnation),
+                extensions: self.build_version_extensions(),
             };
             self.send_to_manager(host, request, false);
         }

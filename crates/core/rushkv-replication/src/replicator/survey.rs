@@ -4,6 +4,7 @@
 //! managers can then change nothing that it acts on. Its heartbeats carry the promise, which stops them if they return.
 //! The name of an empty file keeps it across restarts.
 
+use rushkv_types::ClusterMap;
 use rushkv_types::control::{ManagerRequest, ToManager};
 use rushkv_types::driver::{FrameLane, Host, JobLane};
 use rushkv_types::frame::{FrameKind, encode_frame};
@@ -18,7 +19,7 @@ use crate::storage::catalog::UNKNOWN_INCARNATION;
 
 impl Replicator {
     pub(crate) fn handle_survey(&mut self, host: &mut dyn Host, manager: &str, request: SurveyRequest) {
-        let SurveyRequest { survey_id, map_revision, min_revision, managers } = request;
+        let SurveyRequest { survey_id, map_revision, min_revision, managers, .. } = request;
         // Managers that do not reach each other each run a survey for the same request. Only one may complete it.
         let recipient = Some((survey_id, manager.to_owned()));
         let has_other_recipient = self
@@ -46,6 +47,10 @@ impl Replicator {
         });
         let incarnation =
             Some(context.checkpoint.first_intact_incarnation).filter(|n| *n != UNKNOWN_INCARNATION);
+        let map = (context.map.revision > map_revision).then(|| context.map.clone());
+        let mut extensions = map.as_ref().map(ClusterMap::collect_extensions).unwrap_or_default();
+        // A restarted server has no map, but knows the versions.
+        context.checkpoint.versions.merge_with(context.map.get_versions()).write_to(&mut extensions);
         let report = SurveyReport {
             survey_id,
             boot_id: self.boot_id,
@@ -53,9 +58,10 @@ impl Replicator {
             has_promised: promise.recipient == recipient && promise.stored_revision == promise.min_revision,
             max_counter: promise.min_revision.max(incarnation.unwrap_or(0)),
             has_manager: context.is_manager_responsive() && context.manager.window.get_latest().is_some(),
-            map: (context.map.revision > map_revision).then(|| context.map.clone()),
+            map,
             replicas: replicas.collect(),
             has_lost_members: self.has_lost_members(),
+            extensions,
         };
         let message = ToManager {
             cluster: context.checkpoint.cluster,

@@ -1,6 +1,7 @@
 //! The engine records that describe the store and its replicas. Checkpoints write them with the data.
 
 use rushkv_log::LogPosition;
+use rushkv_types::extension::Extensions;
 use rushkv_types::frame::{append_value, take_value};
 use rushkv_types::storage::{StorageError, StorageResult};
 use rushkv_types::{ClusterId, EntryId, Epoch, PartitionId, ReplicaId, StoreId};
@@ -9,7 +10,9 @@ use serde_bytes::ByteBuf;
 
 /// The version of the catalog, of the log records and of the engine's key layout. It is the first byte of every
 /// catalog value.
-const FORMAT_VERSION: u8 = 4;
+const FORMAT_VERSION: u8 = 5;
+/// The version of a record that has no extensions. From feature version 1 on, the store record always has one.
+const PLAIN_FORMAT_VERSION: u8 = 4;
 /// Version 3 lacks [`ReplicaRecord::Incomplete`], and version 2 also the records of log replicas.
 const MIN_FORMAT_VERSION: u8 = 2;
 
@@ -71,18 +74,19 @@ pub(crate) fn parse_replica_key(key: &[u8]) -> StorageResult<ReplicaId> {
     Ok(ReplicaId(u64::from_be_bytes(bytes)))
 }
 
-pub(crate) fn encode_record<T: Serialize>(record: &T) -> Vec<u8> {
-    let mut bytes = vec![FORMAT_VERSION];
-    append_value(&mut bytes, record);
+pub(crate) fn encode_record<T: Serialize>(record: &T, extensions: &Extensions) -> Vec<u8> {
+    let mut bytes = vec![if extensions.is_empty() { PLAIN_FORMAT_VERSION } else { FORMAT_VERSION }];
+    append_value(&mut bytes, &(record, extensions));
     bytes
 }
 
 /// Encodes the record of an incoming snapshot. `is_complete` means that the engine has all its pieces.
 pub(crate) fn encode_staging_record(is_complete: bool) -> Vec<u8> {
-    encode_record(&if is_complete { ReplicaRecord::Staging } else { ReplicaRecord::Incomplete })
+    let record = if is_complete { ReplicaRecord::Staging } else { ReplicaRecord::Incomplete };
+    encode_record(&record, &Extensions::default())
 }
 
-pub(crate) fn decode_record<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> StorageResult<T> {
+pub(crate) fn decode_record<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> StorageResult<(T, Extensions)> {
     match bytes.split_first() {
         Some((MIN_FORMAT_VERSION..=FORMAT_VERSION, mut body)) => {
             take_value(&mut body).map_err(|error| StorageError::Corrupt(format!("catalog record: {error}")))

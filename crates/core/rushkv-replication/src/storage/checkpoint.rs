@@ -5,10 +5,11 @@ use crate::EntryRange;
 use crate::storage::catalog::{
     LogStart, ReplicaRecord, STORE_KEY, StoreRecord, build_replica_key, encode_record,
 };
+use rushkv_types::extension::Extensions;
 use rushkv_types::storage::{
     ApplyPayloads, Engine, PartWriter, SnapshotId, StorageResult, WriteBatch, get_replica_range,
 };
-use rushkv_types::{EntryId, Epoch, JobProgress, PartitionId, ReplicaId};
+use rushkv_types::{ClusterVersions, EntryId, Epoch, JobProgress, PartitionId, ReplicaId};
 use serde_bytes::ByteBuf;
 
 pub(crate) struct ReplicaUpdate {
@@ -20,6 +21,7 @@ pub(crate) struct ReplicaUpdate {
     pub committed_entries: EntryRange,
     pub tail: EntryRange,
     pub needs_digest: bool,
+    pub extensions: Extensions,
 }
 
 impl ReplicaUpdate {
@@ -42,6 +44,9 @@ impl ReplicaUpdate {
 
 pub(crate) struct Checkpoint {
     pub store_record: StoreRecord,
+    pub versions: ClusterVersions,
+    /// The extensions of the store record.
+    pub extensions: Extensions,
     /// Sorted by replica id.
     pub updates: Vec<ReplicaUpdate>,
     pub retired: Vec<ReplicaId>,
@@ -83,9 +88,18 @@ impl Checkpoint {
             deletions.chain(self.updates.iter().map(|update| (update.replica, Some(update)))).collect();
         records.sort_by_key(|&(replica, _)| replica);
         for (replica, update) in records {
-            let value = update.map(|update| encode_record(&update.build_record()));
+            let value = update.map(|update| {
+                encode_record(&update.build_record(), &self.filter_extensions(&update.extensions))
+            });
             writer.push_operation(&[&build_replica_key(replica)], value.as_deref())?;
         }
-        writer.push_operation(&[STORE_KEY], Some(&encode_record(&self.store_record)))
+        let mut extensions = self.filter_extensions(&self.extensions);
+        self.versions.write_to(&mut extensions);
+        writer.push_operation(&[STORE_KEY], Some(&encode_record(&self.store_record, &extensions)))
+    }
+
+    /// Returns the part of `extensions` that this checkpoint stores, which is none at feature version 0.
+    pub fn filter_extensions(&self, extensions: &Extensions) -> Extensions {
+        if self.versions.has_extensible_storage() { extensions.clone() } else { Extensions::default() }
     }
 }

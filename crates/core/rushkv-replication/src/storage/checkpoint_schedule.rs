@@ -5,8 +5,9 @@ use super::write_limit::{WriteLimit, WritePacer};
 use crate::ReplicationSettings;
 use crate::clock::RunTime;
 use rushkv_log::{BatchNumber, LogPosition};
+use rushkv_types::extension::Extensions;
 use rushkv_types::storage::{DiskSpace, SpaceLevel};
-use rushkv_types::{ClusterId, Duration, ReplicaId};
+use rushkv_types::{ClusterId, ClusterVersions, Duration, FeatureVersion, ReplicaId};
 
 /// Writes wait while the unapplied entries have this many times [`ReplicationSettings::checkpoint_bytes`].
 const MAX_UNAPPLIED_CHECKPOINTS: u64 = 3;
@@ -31,6 +32,12 @@ pub(crate) enum Stage {
 pub(crate) struct CheckpointState {
     pub cluster: Option<ClusterId>,
     pub stored_cluster: Option<ClusterId>,
+    pub versions: ClusterVersions,
+    /// The prepared version in the stored record.
+    pub stored_version: FeatureVersion,
+    /// Stored with the store record, from feature version 1 on.
+    pub extensions: Extensions,
+    pub stored_extensions: Extensions,
     /// See [`StoreRecord::first_intact_incarnation`].
     pub first_intact_incarnation: u64,
     /// The stored record still marks the current incarnation as damaged, so it must not become a member.

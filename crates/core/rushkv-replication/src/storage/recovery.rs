@@ -3,9 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use rushkv_log::{LogPosition, replay_log};
+use rushkv_types::extension::Extensions;
 use rushkv_types::frame::take_value;
 use rushkv_types::storage::{Scan, Storage, StorageError, StorageResult};
-use rushkv_types::{ClusterId, EntryId, Epoch, PartitionId, ReplicaId, StoreId, Version};
+use rushkv_types::{ClusterId, ClusterVersions, EntryId, Epoch, PartitionId, ReplicaId, StoreId, Version};
 
 use crate::storage::catalog::{
     LogStart, REPLICA_KEY_PREFIX, ReplicaRecord, STORE_KEY, StoreRecord, UNKNOWN_INCARNATION, decode_record,
@@ -21,6 +22,7 @@ pub(crate) struct RecoveredReplica {
     pub commit_version: Version,
     pub recovery_epoch: Epoch,
     pub log_start: Option<LogStart>,
+    pub extensions: Extensions,
 }
 
 impl RecoveredReplica {
@@ -31,6 +33,7 @@ impl RecoveredReplica {
             commit_version: applied.version,
             recovery_epoch,
             log_start: None,
+            extensions: Extensions::default(),
         }
     }
 
@@ -47,6 +50,10 @@ pub struct RecoveredStore {
     pub store: Option<StoreId>,
     /// The cluster that the store has joined.
     pub cluster: Option<ClusterId>,
+    /// The feature versions that the store has learned.
+    pub versions: ClusterVersions,
+    /// The extensions of the store record.
+    pub extensions: Extensions,
     /// Earlier incarnations have lost synced log data, and may lack entries that they acknowledged.
     pub(crate) first_intact_incarnation: u64,
     /// See [`rushkv_log::Replay::has_dropped_tail`].
@@ -69,7 +76,8 @@ impl RecoveredStore {
 
     fn load_catalog_record(&mut self, key: &[u8], value: &[u8]) -> StorageResult<()> {
         let id = parse_replica_key(key)?;
-        match decode_record(value)? {
+        let (record, extensions) = decode_record(value)?;
+        match record {
             ReplicaRecord::Staging => {
                 self.retired.push(id);
                 self.complete_snapshots.insert(id);
@@ -78,13 +86,13 @@ impl RecoveredStore {
             ReplicaRecord::Installed { partition, applied, recovery_epoch, tail } => {
                 let replica =
                     RecoveredReplica::new(id, applied, recovery_epoch).append_entries(tail.into_iter());
-                self.replicas.insert(partition, replica);
+                self.replicas.insert(partition, RecoveredReplica { extensions, ..replica });
             }
             ReplicaRecord::Log { partition, stored, base, recovery_epoch, tail } => {
                 let replica =
                     RecoveredReplica::new(id, base, recovery_epoch).append_entries(tail.into_iter());
                 let log_start = Some(LogStart { stored_entry: stored });
-                self.replicas.insert(partition, RecoveredReplica { log_start, ..replica });
+                self.replicas.insert(partition, RecoveredReplica { log_start, extensions, ..replica });
             }
         }
         Ok(())
@@ -206,10 +214,14 @@ pub(super) fn read_incomplete_store(storage: Storage<'_>) -> StorageResult<Recov
 
 fn read_catalog_and_log(storage: Storage<'_>, is_catalog_complete: bool) -> StorageResult<RecoveredStore> {
     let Some(value) = storage.engine.get_value(STORE_KEY)? else { return Ok(RecoveredStore::default()) };
-    let record: StoreRecord = decode_record(&value)?;
+    let (record, extensions): (StoreRecord, _) = decode_record(&value)?;
+    let versions = ClusterVersions::read_from(&extensions)
+        .map_err(|error| StorageError::Corrupt(format!("catalog record: {error}")))?;
     let mut recovered = RecoveredStore {
         store: Some(record.store),
         cluster: record.cluster,
+        versions,
+        extensions,
         log_position: Some(record.log_position),
         ..RecoveredStore::default()
     };

@@ -47,7 +47,14 @@ pub fn discard_incomplete_replicas(
         log_position,
         first_intact_incarnation: UNKNOWN_INCARNATION,
     };
-    let checkpoint = Checkpoint { store_record, updates, retired, tombstone_budget_bytes: 0 };
+    let checkpoint = Checkpoint {
+        store_record,
+        versions: recovered.versions,
+        extensions: recovered.extensions,
+        updates,
+        retired,
+        tombstone_budget_bytes: 0,
+    };
     // No update has committed entries.
     checkpoint.write_to(storage.engine, |_, _, _, _| Ok(()), &JobProgress::default())?;
     Ok(partitions)
@@ -65,6 +72,7 @@ fn build_update(partition: PartitionId, replica: &RecoveredReplica) -> ReplicaUp
         committed_entries: replica.log.get_range(applied.version, applied.version),
         tail: replica.log.get_range(applied.version, replica.log.get_last().version),
         needs_digest: false,
+        extensions: replica.extensions.clone(),
     }
 }
 

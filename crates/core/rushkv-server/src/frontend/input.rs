@@ -323,7 +323,11 @@ impl Server {
             ClientFrame::Ping => {
                 let wall_time = self.replicator.get_wall_time(self.now);
                 let connection = self.clients.modify_connection(caller.id).expect("the caller is connected");
-                native::write_pong(connection.output.get_unordered_buffer(), wall_time);
+                native::write_pong(
+                    connection.output.get_unordered_buffer(),
+                    wall_time,
+                    self.replicator.get_feature_version(),
+                );
             }
         }
         Continue(length)

@@ -386,12 +386,14 @@ mod tests {
             backups: vec![create_member(3)],
             targets: Vec::new(),
             preferred_primary: None,
+            extensions: Default::default(),
             committed: EntryId::default(),
         };
         ClusterMap {
             revision: 1,
             stores: (1..=3).map(|store| (StoreId(store), create_record(store))).collect(),
             partitions: primaries.iter().map(create_configuration).collect(),
+            ..ClusterMap::default()
         }
     }
 

@@ -58,7 +58,13 @@ fn removed_server_exits_although_its_log_is_later_than_the_map() {
     let message = FromManager {
         cluster: cluster.get_replicator(removed).unwrap().get_cluster(),
         sender: "manager:7300".to_owned(),
-        reply: ManagerReply::Map(MapDelta { base_revision: 0, revision: map.revision, stores, partitions }),
+        reply: ManagerReply::Map(MapDelta {
+            base_revision: 0,
+            revision: map.revision,
+            stores,
+            partitions,
+            ..MapDelta::default()
+        }),
     };
     let frame = encode_frame(FrameKind::FromManager, &message);
     let exit = world.run_turn_with_frame(removed, cluster.get_node(removed).unwrap(), &frame);

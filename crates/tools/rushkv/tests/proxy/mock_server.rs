@@ -42,7 +42,9 @@ fn serve_calls(
         if is_native {
             match native::parse_client_frame(&input)? {
                 None => continue,
-                Some((ClientFrame::Ping, _)) => native::write_pong(&mut output, 1),
+                Some((ClientFrame::Ping, _)) => {
+                    native::write_pong(&mut output, 1, rushkv_types::FeatureVersion::V0)
+                }
                 Some((ClientFrame::Call(call), _)) if native::parse_abandonment(&call).is_some() => {}
                 Some((ClientFrame::Call(call), _)) => {
                     sender.send((call.commands.to_vec(), call.envelope))?;
