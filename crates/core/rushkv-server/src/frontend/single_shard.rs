@@ -60,6 +60,7 @@ fn build_map(store: StoreId, address: &str) -> ClusterMap {
         log_replicas: Vec::new(),
         targets: Vec::new(),
         preferred_primary: None,
+        extensions: Default::default(),
         committed: EntryId::default(),
     });
     map
