@@ -29,7 +29,9 @@ pub enum FrameKind {
     /// The notice of a client's open `WATCH`, between two servers.
     WatchNotice = 7,
     /// A [`Self::Peer`] frame on its way through a third server.
-    Forwarded = 8,
+    FrameRelay = 8,
+    /// The requests that a server forwards for its clients, and their barriers. It needs feature version 1.
+    Forwarding = 9,
 }
 
 /// The reason why a frame cannot be decoded.
@@ -110,7 +112,8 @@ pub fn split_frame(frame: &[u8]) -> Result<(FrameKind, &[u8]), FrameError> {
         [WIRE_VERSION, 5, body @ ..] => Ok((FrameKind::KeyScan, body)),
         [WIRE_VERSION, 6, body @ ..] => Ok((FrameKind::Health, body)),
         [WIRE_VERSION, 7, body @ ..] => Ok((FrameKind::WatchNotice, body)),
-        [WIRE_VERSION, 8, body @ ..] => Ok((FrameKind::Forwarded, body)),
+        [WIRE_VERSION, 8, body @ ..] => Ok((FrameKind::FrameRelay, body)),
+        [WIRE_VERSION, 9, body @ ..] => Ok((FrameKind::Forwarding, body)),
         [version, ..] if *version != WIRE_VERSION => Err(FrameError::UnsupportedVersion(*version)),
         _ => Err(FrameError::InvalidEnvelope),
     }

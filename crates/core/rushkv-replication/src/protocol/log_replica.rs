@@ -247,7 +247,7 @@ impl Primary {
     }
 
     /// Requests a route through a third server to each silent follower that may have the earlier data, while this primary is
-    /// a log replica that reaches no full copy. Each tick draws another forwarder until the follower answers.
+    /// a log replica that reaches no full copy. Each tick draws another relay until the follower answers.
     pub fn request_routes(&self, state: &ReplicaState, context: &mut Context) {
         let (now, delay) = (context.get_run_time(), context.settings.timeouts.get_replacement_delay());
         let needs_route = self.searching_since.is_some_and(|since| now - since >= delay);
@@ -260,7 +260,7 @@ impl Primary {
             }
             let route = match needs_route && follower.get_health(context) == Health::Unreachable {
                 true => (context.draw_third_servers(follower.peer, 1).pop())
-                    .map(|forwarder| context.peers[follower.peer].set_forwarder(forwarder, &context.map)),
+                    .map(|relay| context.peers[follower.peer].set_relay(relay, &context.map)),
                 false => {
                     context.peers[follower.peer].route.as_deref_mut().filter(|route| route.is_active(now))
                 }

@@ -10,7 +10,7 @@ use rushkv_types::{Address, ClusterMap, Duration, Instant, Member, StoreId};
 use super::lease::{ClockComparison, LeaseGrantor, LeaseHolder};
 use super::messages::{Envelope, FrameHeader};
 use crate::clock::{Clock, RunTime};
-use crate::cluster::forwarding::Route;
+use crate::cluster::frame_relay::Route;
 use crate::health::classifier::Health;
 use crate::health::peer::{PeerMonitor, SelfReport};
 use crate::storage::write_limit::{WriteLimit, WritePacer};
@@ -75,14 +75,14 @@ impl Peer {
         self.monitor.report.is_disk_full && self.health != Health::Unreachable
     }
 
-    /// Makes the route to this peer, which is created inactive if absent, pass through `forwarder`.
-    pub fn set_forwarder(&mut self, forwarder: Member, map: &ClusterMap) -> &mut Route {
-        let address = map.stores[&forwarder.store].info.peer_address.clone();
+    /// Makes the route to this peer, which is created inactive if absent, pass through `relay`.
+    pub fn set_relay(&mut self, relay: Member, map: &ClusterMap) -> &mut Route {
+        let address = map.stores[&relay.store].info.peer_address.clone();
         let (local_request_at, remote_request_at) = self
             .route
             .as_ref()
             .map_or((None, None), |route| (route.local_request_at, route.remote_request_at));
-        self.route.insert(Box::new(Route { forwarder, address, local_request_at, remote_request_at }))
+        self.route.insert(Box::new(Route { relay, address, local_request_at, remote_request_at }))
     }
 
     /// Returns whether further entries must wait for a later frame.

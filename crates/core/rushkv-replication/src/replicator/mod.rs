@@ -6,7 +6,7 @@ mod completions;
 mod configurations;
 mod feature_version;
 mod former_times;
-mod forwarding;
+mod frame_relay;
 mod link_check;
 mod log_markers;
 mod map_relay;
@@ -219,7 +219,7 @@ impl Replicator {
             FrameKind::FromManager => {
                 take_value(&mut body).map(|message| self.handle_manager_message(host, message))
             }
-            FrameKind::Forwarded => self.handle_forwarded_frame(host, frame, body),
+            FrameKind::FrameRelay => self.handle_relayed_frame(host, frame, body),
             FrameKind::MapRelay => self.handle_relay_frame(host, body),
             _ => Err(FrameError::InvalidEnvelope),
         });

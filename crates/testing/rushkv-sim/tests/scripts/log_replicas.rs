@@ -427,13 +427,9 @@ fn log_replica_reaches_a_full_copy_through_a_third_server() {
         script.run_for(10_000);
         assert!(script.is_finished(read), "the read has waited for 10 s");
         assert_values(script);
-        let frame_count = script.count_probe("replication_frame_forwarded");
+        let frame_count = script.count_probe("replication_frame_relayed");
         script.run_load(2_000);
-        assert_eq!(
-            script.count_probe("replication_frame_forwarded"),
-            frame_count,
-            "the route has not expired"
-        );
+        assert_eq!(script.count_probe("replication_frame_relayed"), frame_count, "the route has not expired");
     });
 }
 

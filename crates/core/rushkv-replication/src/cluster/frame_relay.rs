@@ -13,20 +13,20 @@ use crate::clock::RunTime;
 /// A route outlasts its last request by this time, in which the full copy takes over and commits the log.
 const ROUTE_LIFETIME: Duration = Duration::from_secs(2);
 
-/// The start of the body of a [`FrameKind::Forwarded`] frame. A whole [`FrameKind::Peer`] frame follows.
+/// The start of the body of a [`FrameKind::FrameRelay`] frame. A whole [`FrameKind::Peer`] frame follows.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct ForwardingHeader {
+pub(crate) struct FrameRelayHeader {
     pub sender: Member,
-    pub forwarder: Member,
+    pub relay: Member,
     pub receiver: Member,
-    /// The receiver should answer through `forwarder`.
+    /// The receiver should answer through `relay`.
     pub requests_route: bool,
 }
 
 /// The indirect route to one peer.
 #[derive(Debug)]
 pub(crate) struct Route {
-    pub forwarder: Member,
+    pub relay: Member,
     pub address: Address,
     /// When a local primary, and when the peer, last requested the route.
     pub local_request_at: Option<RunTime>,
@@ -42,7 +42,7 @@ impl Route {
         is_recent(self.local_request_at.max(self.remote_request_at), now)
     }
 
-    /// Sends `frame` of `sender` to the forwarder, addressed to `receiver`.
+    /// Sends `frame` of `sender` to the relay, addressed to `receiver`.
     pub fn send_frame(
         &self,
         host: &mut dyn Host,
@@ -52,8 +52,8 @@ impl Route {
         now: RunTime,
     ) {
         let requests_route = is_recent(self.local_request_at, now);
-        let header = ForwardingHeader { sender, forwarder: self.forwarder, receiver, requests_route };
-        let mut outer_frame = encode_frame(FrameKind::Forwarded, &header);
+        let header = FrameRelayHeader { sender, relay: self.relay, receiver, requests_route };
+        let mut outer_frame = encode_frame(FrameKind::FrameRelay, &header);
         outer_frame.extend_from_slice(frame);
         host.send_frame(&self.address, FrameLane::Control, &outer_frame);
     }
