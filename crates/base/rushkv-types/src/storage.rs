@@ -53,6 +53,10 @@ pub trait Disk {
     fn remove_file(&self, name: &str) -> StorageResult<()>;
     /// Makes all earlier directory operations durable.
     fn sync_directory(&self) -> StorageResult<()>;
+    /// Returns the free bytes of the file system, or `None` if they are unknown.
+    fn read_free_bytes(&self) -> Option<u64> {
+        None
+    }
 }
 
 /// How close the disk of a server is to being full.
@@ -185,10 +189,20 @@ pub fn is_continued_payload(payload: &[u8]) -> bool {
 /// [`crate::driver::JobLane::EngineWrite`]. Empty payloads have no effect.
 pub type ApplyPayloads = fn(&dyn Engine, ReplicaId, &[&[u8]], &mut PartWriter<'_>) -> StorageResult<()>;
 
-/// The usual [`PartWriter::tombstone_budget_bytes`] of a checkpoint: a quarter of the smallest working space of a disk.
+/// The least [`PartWriter::tombstone_budget_bytes`] of a disk that is not full: a quarter of the smallest working space of a disk.
 pub const TOMBSTONE_BUDGET_BYTES: usize = 8 << 20;
+/// The tombstones of one checkpoint may use this fraction of the free space.
+const TOMBSTONE_SPACE_DIVISOR: u64 = 16;
+/// At least the space that a full disk reserves for the checkpoint of a start.
+pub const MAX_START_RESERVE_BYTES: u64 = 1 << 30;
 /// A [`PartWriter`] ends a part at this size.
 const PART_BYTES: usize = 1 << 20;
+
+/// Returns the [`PartWriter::tombstone_budget_bytes`] of a disk with `free_bytes`. The budget protects only the disk, and is as
+/// large as that allows, because the engine keeps each range deletion in memory until a compaction drops it.
+pub fn compute_tombstone_budget(free_bytes: Option<u64>) -> usize {
+    (free_bytes.unwrap_or(0) / TOMBSTONE_SPACE_DIVISOR) as usize
+}
 
 /// Divides the operations of one engine write into parts, so that its memory does not depend on its size.
 pub struct PartWriter<'a> {

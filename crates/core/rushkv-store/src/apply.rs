@@ -17,8 +17,10 @@ use crate::layout::{self, ELEMENT_TAG, POSITION_BITS};
 use crate::payload::{PartitionState, Payload};
 
 /// A cleared collection with at most this many stored elements is deleted element by element, within the
-/// [`PartWriter::tombstone_budget_bytes`]. A range deletion costs later reads a little until it is compacted.
+/// [`PartWriter::tombstone_budget_bytes`]. A range deletion costs memory, and slows reads, until it is compacted.
 const MAX_POINT_DELETIONS: usize = if cfg!(test) { 8 } else { 512 };
+/// The same limit for the bytes of their keys.
+const MAX_POINT_DELETION_BYTES: usize = 1 << 20;
 
 /// Consecutive changes of one key.
 pub(crate) struct KeyWrite<'a> {
@@ -198,7 +200,8 @@ fn list_point_deletions(
     engine.scan_range(scan, &mut |key, _| {
         keys.push(key[prefix.len()..].to_vec());
         byte_count += key.len();
-        is_within_limits = keys.len() <= MAX_POINT_DELETIONS && byte_count <= *budget_bytes + range_bytes;
+        is_within_limits = keys.len() <= MAX_POINT_DELETIONS
+            && byte_count <= MAX_POINT_DELETION_BYTES.min(*budget_bytes) + range_bytes;
         is_within_limits
     })?;
     if is_within_limits {

@@ -137,6 +137,10 @@ pub(crate) fn sync_directory_entries(path: &Path) -> io::Result<()> {
 }
 
 impl Disk for FileDisk {
+    fn read_free_bytes(&self) -> Option<u64> {
+        crate::space::read_free_bytes(&self.path).ok()
+    }
+
     fn list_files(&self) -> StorageResult<Vec<(String, u64)>> {
         self.read_directory().map_err(|error| self.convert_error("list", "", error))
     }

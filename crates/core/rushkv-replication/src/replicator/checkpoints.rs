@@ -3,7 +3,8 @@
 use rushkv_log::LogPosition;
 use rushkv_types::driver::{Host, JobLane};
 use rushkv_types::storage::{
-    SnapshotId, SpaceLevel, StorageError, StorageResult, TOMBSTONE_BUDGET_BYTES, get_replica_range,
+    SnapshotId, SpaceLevel, StorageError, StorageResult, TOMBSTONE_BUDGET_BYTES, compute_tombstone_budget,
+    get_replica_range,
 };
 use rushkv_types::{Duration, JobProgress, Version};
 
@@ -89,8 +90,10 @@ impl Replicator {
         let (store, first_intact_incarnation) = (context.member.store, state.first_intact_incarnation);
         let store_record =
             StoreRecord { store, cluster: state.cluster, log_position, first_intact_incarnation };
-        let tombstone_budget_bytes =
-            if state.disk_space.level == SpaceLevel::Full { 0 } else { TOMBSTONE_BUDGET_BYTES };
+        let tombstone_budget_bytes = match state.disk_space.level {
+            SpaceLevel::Full => 0,
+            _ => compute_tombstone_budget(state.disk_space.free_bytes).max(TOMBSTONE_BUDGET_BYTES),
+        };
         Box::new(Checkpoint {
             store_record,
             versions: state.versions,

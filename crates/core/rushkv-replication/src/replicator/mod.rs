@@ -23,7 +23,9 @@ use rushkv_log::Log;
 use rushkv_types::control::ManagerRequest;
 use rushkv_types::driver::Host;
 use rushkv_types::frame::{FrameError, FrameKind, split_frame, take_value};
-use rushkv_types::storage::{ApplyPayloads, Storage, StorageError, StorageResult};
+use rushkv_types::storage::{
+    ApplyPayloads, MAX_START_RESERVE_BYTES, Storage, StorageError, StorageResult, compute_tombstone_budget,
+};
 use rushkv_types::{Duration, Instant, JobProgress, Member, PartitionId, Random, StoreId, WallTime};
 use smallvec::SmallVec;
 
@@ -148,7 +150,10 @@ impl Replicator {
             replica.is_dirty = true;
         }
         let mut checkpoint = replicator.capture_checkpoint(log_position);
-        checkpoint.tombstone_budget_bytes = 0;
+        // A start must fit into the reserve of a full disk.
+        let spare_bytes =
+            storage.disk.read_free_bytes().map(|bytes| bytes.saturating_sub(MAX_START_RESERVE_BYTES));
+        checkpoint.tombstone_budget_bytes = compute_tombstone_budget(spare_bytes);
         let snapshots = checkpoint.write_to(storage.engine, apply_payloads, &JobProgress::default())?;
         replicator.finish_checkpoint(checkpoint, snapshots);
         write_store_marker(storage.disk, member.store)?;

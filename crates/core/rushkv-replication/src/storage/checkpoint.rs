@@ -50,7 +50,7 @@ pub(crate) struct Checkpoint {
     /// Sorted by replica id.
     pub updates: Vec<ReplicaUpdate>,
     pub retired: Vec<ReplicaId>,
-    /// See [`PartWriter::tombstone_budget_bytes`]. It is 0 whenever the disk may be full.
+    /// See [`PartWriter::tombstone_budget_bytes`]. It is 0 on a full disk.
     pub tombstone_budget_bytes: usize,
 }
 
