@@ -39,7 +39,7 @@ pub enum CallError {
     /// The call had no effect and never will. Every failed read reports this.
     #[error("not applied: {0}")]
     NotApplied(Cause),
-    /// The write was applied once, will be applied once, or will never be applied.
+    /// The write takes effect at most once, and before any later call of its slot.
     #[error("outcome uncertain: {0}")]
     Uncertain(Cause),
 }

@@ -7,6 +7,7 @@
 mod asynchronous;
 mod cluster_pin;
 mod error;
+mod fence_table;
 mod pipeline;
 mod sans_io;
 mod settings;
@@ -15,6 +16,7 @@ mod settings;
 pub use asynchronous::*;
 pub use cluster_pin::{CLUSTER_COMMAND, ClusterPin};
 pub use error::{CallError, Cause, is_retryable_error, parse_moved_error};
+pub use fence_table::FenceTable;
 pub use pipeline::{BatchId, Pipeline, ReplyAllowance, StepResult};
 pub use sans_io::{
     CallReply, CallResult, ClientCore, ClientCounters, Request, ServerIndex, Transport, WriteId,

@@ -4,7 +4,7 @@ use std::fmt;
 
 use rushkv_types::{Address, Duration};
 
-use crate::ClusterPin;
+use crate::{ClusterPin, FenceTable};
 
 /// A user name and password. `Debug` omits the password.
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
@@ -39,6 +39,13 @@ pub struct ClientSettings {
     pub credentials: Option<Credentials>,
     /// The time for which a call is retried. The default exceeds the 10 s that a reconfiguration may take.
     pub call_timeout: Duration,
+    /// If present, a write also fails once its partition has made no progress for this long. Long requests and
+    /// backpressure count as progress.
+    // It is off by default, because a program that calls this client sends nothing again by itself. Set it below the timeout
+    // of any caller that does. See `journal/reply-timeout.md`.
+    pub stall_timeout: Option<Duration>,
+    /// The uncertain writes that later calls wait for. Clones of the settings share them.
+    pub fences: FenceTable,
     /// A connection that leaves a handshake or a ping unanswered for this long is replaced. The value
     /// doubles after each consecutive timeout, up to four times this setting.
     pub connection_timeout: Duration,
@@ -80,6 +87,8 @@ impl ClientSettings {
             cluster: ClusterPin::default(),
             credentials: None,
             call_timeout: Duration::from_secs(15),
+            stall_timeout: None,
+            fences: FenceTable::default(),
             connection_timeout: Duration::from_secs(1),
             expiry_margin: Duration::from_secs(30),
             subscription_count: 3,

@@ -29,6 +29,7 @@ mod server;
 mod settings;
 
 pub use admin::statistics::{Metric, ServerCounters, ServerStatistics};
+pub use compat::resend_risk::ResendRisk;
 pub use compat::watch_notices::{
     NOTICE_LIFETIME as WATCH_NOTICE_LIFETIME, OPEN_WATCH_TIMEOUT, can_library_lose_watches,
 };
@@ -36,7 +37,7 @@ pub use frontend::local::{REDIS_VERSION, write_hello_reply};
 pub use frontend::single_shard::execute_single_shard_command;
 pub use frontend::users::{DEFAULT_USER_NAME, InvalidPasswordHash, PasswordHash, SALT_BYTES, User, UserRole};
 pub use server::Server;
-pub use settings::ServerSettings;
+pub use settings::{DEFAULT_REPLY_TIMEOUT, ServerSettings};
 
 /// A hash map whose iteration order depends only on its seed and its history.
 type HashMap<K, V> = hashbrown::HashMap<K, V, foldhash::fast::FixedState>;

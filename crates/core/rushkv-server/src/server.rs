@@ -16,6 +16,7 @@ use crate::admin::monitoring::Monitor;
 use crate::admin::slow_log::SlowLog;
 use crate::compat::forwarded_scans::ForwardedScans;
 use crate::compat::late_writes::ArrivalClock;
+use crate::compat::outages::Outages;
 use crate::compat::recent_primaries::{PrimariesWritten, RecentPrimaries};
 use crate::compat::scan_coverage::ScanCoverage;
 use crate::compat::scan_cursors::ScanCursors;
@@ -73,6 +74,7 @@ pub struct Server {
     /// For each partition whose long requests yield to short ones, the time at which it became free.
     pub(crate) long_queue_idle_times: BTreeMap<PartitionId, Instant>,
     pub(crate) uncommitted: UncommittedReplies,
+    pub(crate) outages: Outages,
     pub(crate) topology: Topology,
     pub(crate) scan_coverage: ScanCoverage,
     pub(crate) scan_cursors: ScanCursors,
@@ -132,6 +134,7 @@ impl Server {
             uncommitted: UncommittedReplies::new(random.draw_u64()),
             topology: Topology::new(settings.replica_port_offset),
             departures: Departures::default(),
+            outages: Outages::default(),
             promoted_partitions: BTreeSet::new(),
             first_promoted_at: Instant::ZERO,
             admin_requests: create_hash_map(random.draw_u64()),
@@ -434,6 +437,7 @@ impl Server {
         self.clients.expire_reset_connections(self.now);
         self.waiting.wake_queue(Wait::ManagerClock);
         self.arrival_clock.input_ends.retain(|&id, _| self.clients.get_connection(id).is_some());
+        self.measure_stalls();
         self.expire_waiting_requests(host, self.now);
         self.expire_uncommitted_replies(host, self.now);
         self.mark_stalled_replies();

@@ -14,6 +14,10 @@ const MIN_CLIENT_BUFFER_BYTES: usize = 4 * MAX_REQUEST_BYTES;
 /// The code, the stacks, and the buffers whose size does not depend on the budget.
 const FIXED_MEMORY_BYTES: usize = 48 << 20;
 
+/// The default of [`ServerSettings::reply_timeout`], and of the proxy. Jedis sends a request again after 2 s without a
+/// reply, and redis-py and go-redis after 5 s.
+pub const DEFAULT_REPLY_TIMEOUT: Duration = Duration::from_millis(1_500);
+
 /// The settings of a [`crate::Server`].
 #[derive(Clone, Debug)]
 pub struct ServerSettings {
@@ -39,7 +43,9 @@ pub struct ServerSettings {
     pub max_requests_per_turn: usize,
     /// The execution time after which a turn yields to replication traffic.
     pub max_turn_duration: Duration,
-    /// How long a request may wait before it is refused with `TRYAGAIN`.
+    /// How long a RESP request may wait for a stalled partition. It must be below the clients' timeouts.
+    pub reply_timeout: Duration,
+    /// How long any request may wait before it is refused with `TRYAGAIN`.
     pub hold_timeout: Duration,
     /// The age from which a write of a stock client is late. It must be below the clients' timeouts.
     pub late_write_timeout: Duration,
@@ -70,6 +76,7 @@ impl ServerSettings {
             max_waiting_requests: 4096,
             max_requests_per_turn: 1024,
             max_turn_duration: Duration::from_micros(500),
+            reply_timeout: DEFAULT_REPLY_TIMEOUT,
             // redis-py and go-redis re-send a request after 5 s without a reply.
             hold_timeout: Duration::from_secs(4),
             // The documented timeouts of stock clients are 1 s. The rest covers transit, and the part of a freeze that

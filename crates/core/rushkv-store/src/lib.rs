@@ -53,4 +53,5 @@ pub use api::{
 pub use apply::apply_payloads;
 pub use export::ExportCursor;
 pub use memory_engine::MemoryEngine;
+pub use payload::iter_entry_mutations;
 pub use store::{PREFETCH_KEYS, Store, compute_untouched_time, iter_written_keys};

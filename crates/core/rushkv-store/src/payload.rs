@@ -64,6 +64,12 @@ pub(crate) struct Payload<'a> {
 type Prefix = (u8, bool, [u64; 4]);
 const MAX_PREFIX_BYTES: usize = 42;
 
+/// Iterates over the mutations of a log `entry`, or returns `None` if it is a fragment.
+pub fn iter_entry_mutations(entry: &[u8]) -> Option<impl Iterator<Item = rushkv_commands::Mutation<'_>>> {
+    let mutations = Payload::decode_payload(entry).ok()?.iter_mutations();
+    Some(mutations.map(|mutation| mutation.expect("the store encoded the mutation")))
+}
+
 impl<'a> Payload<'a> {
     #[inline]
     pub fn decode_payload(bytes: &'a [u8]) -> StorageResult<Self> {

@@ -210,6 +210,7 @@ impl SplitRequest {
         self.append_time();
         let (&slot, group) = self.groups.first_key_value().expect("a watch or TIME has a group");
         let call = client.submit_request(Request {
+            fails_in_stall: true,
             slot,
             is_write: group.is_write,
             is_transaction: true,

@@ -30,7 +30,7 @@ enum Command {
     /// Runs a whole cluster on this machine.
     Dev(dev::DevOptions),
     /// Runs one storage server.
-    Server(node::server::ServerOptions),
+    Server(Box<node::server::ServerOptions>),
     /// Runs one manager.
     Manager(node::manager::ManagerOptions),
     /// Serves all keys at one Redis endpoint, with exactly-once retry across failovers.

@@ -55,6 +55,8 @@ pub struct Client {
     waiting_client: Arc<OnceLock<Client>>,
     /// Sends the abandonable calls. On shared connections, a backlog of other calls would delay their abandonment.
     abandoning_client: Arc<OnceLock<Client>>,
+    /// Sets [`Request::fails_in_stall`] for the calls of this handle.
+    pub fails_reads_in_stall: bool,
 }
 
 impl Client {
@@ -62,7 +64,13 @@ impl Client {
     pub fn new(config: ClientConfig) -> Self {
         let driver = Arc::new(Driver::new(config));
         let turn_task = Arc::new(TaskGuard::spawn_task(driver.clone().run_turns()));
-        Self { driver, turn_task, waiting_client: Arc::default(), abandoning_client: Arc::default() }
+        Self {
+            driver,
+            turn_task,
+            waiting_client: Arc::default(),
+            abandoning_client: Arc::default(),
+            fails_reads_in_stall: false,
+        }
     }
 
     /// Returns a client with its own connections, for `RKV.AWAIT`. On this one they would look like the late
@@ -80,7 +88,7 @@ impl Client {
             let settings = &mut config.settings;
             (settings.hedges_reads, settings.spreads_hot_keys, settings.zone) = (false, false, None);
             // The latency of a blocking command says nothing about the server's load.
-            settings.max_queue_delay = Duration::MAX;
+            (settings.max_queue_delay, settings.stall_timeout) = (Duration::MAX, None);
             Self::new(config)
         });
         let call_count = client.driver.lock_core().get_call_count();
@@ -124,6 +132,8 @@ impl Client {
     }
 
     fn submit_call(&self, request: Request<'_>, responder: Responder) -> Option<Envelope> {
+        let request =
+            Request { fails_in_stall: request.fails_in_stall || self.fails_reads_in_stall, ..request };
         let result =
             self.driver.update_core(|core, now| core.submit_identified_call(now, request, responder));
         result.map_err(|(responder, error)| send_response(responder, Err(error))).ok()?

@@ -33,6 +33,15 @@ pub(super) enum Phase {
     BackingOff,
 }
 
+/// The receiver of the result of a call.
+pub(super) enum Owner<Token> {
+    Caller(Token),
+    /// See [`super::fences`].
+    Fence,
+    /// See [`super::stalls`].
+    Probe,
+}
+
 /// A read's second attempt, which runs beside the first under the same tag.
 #[derive(Clone, Copy)]
 pub(super) struct Hedge {
@@ -53,12 +62,15 @@ pub(super) struct CallState {
     pub is_write: bool,
     pub is_transaction: bool,
     pub is_resp3: bool,
+    pub fails_in_stall: bool,
     /// Whether an earlier attempt ended without proof that it was not applied.
     pub is_uncertain: bool,
     /// Whether a server refused the envelope as expired.
     pub was_expired: bool,
     /// Whether the call fails instead of starting another attempt.
     pub is_abandoned: bool,
+    /// Whether the call waits for the fence of an earlier write.
+    pub is_fenced: bool,
     pub phase: Phase,
     pub server: ServerIndex,
     /// The epoch of the route that selected `server`.
@@ -98,7 +110,7 @@ impl CallState {
 
 struct Entry<Token> {
     call: CallState,
-    token: Option<Token>,
+    owner: Option<Owner<Token>>,
     /// The tokens of the identical reads that share the call.
     sharing_tokens: Vec<Token>,
     generation: u32,
@@ -114,6 +126,8 @@ pub(super) struct CallTable<Token> {
     /// The oldest call that has not been checked for lateness.
     unchecked: CallIndex,
     sharing_count: usize,
+    /// The number of calls that the client itself owns.
+    internal_count: usize,
     request_bytes: usize,
     submission_count: u64,
 }
@@ -127,6 +141,7 @@ impl<Token> CallTable<Token> {
             newest: NO_CALL,
             unchecked: NO_CALL,
             sharing_count: 0,
+            internal_count: 0,
             request_bytes: 0,
             submission_count: 0,
         }
@@ -136,16 +151,36 @@ impl<Token> CallTable<Token> {
         self.entries.len() - self.free_indexes.len() + self.sharing_count
     }
 
+    /// Returns the number of calls of the caller.
+    pub fn get_caller_count(&self) -> usize {
+        self.get_call_count() - self.internal_count
+    }
+
+    pub fn has_caller(&self, index: CallIndex) -> bool {
+        matches!(self.entries[index as usize].owner, Some(Owner::Caller(_)))
+    }
+
+    /// Yields the unfinished calls, oldest first.
+    pub fn iter_calls(&self) -> impl Iterator<Item = CallIndex> {
+        std::iter::successors(self.get_oldest_call(), |&index| self.get_next_call(index))
+    }
+
     pub fn get_request_bytes(&self) -> usize {
         self.request_bytes
     }
 
-    pub fn insert_call(&mut self, request: &Request<'_>, deadline: Instant, token: Token) -> CallIndex {
+    pub fn insert_call(
+        &mut self,
+        request: &Request<'_>,
+        deadline: Instant,
+        owner: Owner<Token>,
+    ) -> CallIndex {
+        self.internal_count += usize::from(!matches!(owner, Owner::Caller(_)));
         let index = self.free_indexes.pop().unwrap_or_else(|| {
             let (call, sharing_tokens) = Default::default();
             self.entries.push(Entry {
                 call,
-                token: None,
+                owner: None,
                 sharing_tokens,
                 generation: 0,
                 previous: NO_CALL,
@@ -167,13 +202,14 @@ impl<Token> CallTable<Token> {
             is_write: request.is_write,
             is_transaction: request.is_transaction,
             is_resp3: request.is_resp3,
+            fails_in_stall: request.is_write || request.fails_in_stall,
             needs_primary: request.is_write || !request.watches.as_bytes().is_empty(),
             deadline,
             submission_index: self.submission_count,
             ..CallState::default()
         };
         self.submission_count += 1;
-        (entry.token, entry.previous, entry.next) = (Some(token), self.newest, NO_CALL);
+        (entry.owner, entry.previous, entry.next) = (Some(owner), self.newest, NO_CALL);
         match self.newest {
             NO_CALL => self.oldest = index,
             newest => self.entries[newest as usize].next = index,
@@ -214,12 +250,13 @@ impl<Token> CallTable<Token> {
         is_unchecked
     }
 
-    /// Returns the call's token, and those of the reads that share it.
-    pub fn remove_call(&mut self, index: CallIndex) -> (Token, Vec<Token>) {
+    /// Returns the call's owner, and the tokens of the reads that share it.
+    pub fn remove_call(&mut self, index: CallIndex) -> (Owner<Token>, Vec<Token>) {
         self.mark_checked(index);
         self.renew_tag(index);
         let entry = &mut self.entries[index as usize];
-        let token = entry.token.take().expect("call is removed twice");
+        let owner = entry.owner.take().expect("call is removed twice");
+        self.internal_count -= usize::from(!matches!(owner, Owner::Caller(_)));
         let sharing_tokens = std::mem::take(&mut entry.sharing_tokens);
         self.sharing_count -= sharing_tokens.len();
         self.request_bytes -= entry.call.request.len();
@@ -237,7 +274,7 @@ impl<Token> CallTable<Token> {
             _ => self.entries[next as usize].previous = previous,
         }
         self.free_indexes.push(index);
-        (token, sharing_tokens)
+        (owner, sharing_tokens)
     }
 
     pub fn get_call(&self, index: CallIndex) -> &CallState {
@@ -262,7 +299,7 @@ impl<Token> CallTable<Token> {
     pub fn find_call(&self, tag: Tag) -> Option<CallIndex> {
         let index = tag as CallIndex;
         let entry = self.entries.get(index as usize)?;
-        (entry.token.is_some() && entry.generation == (tag >> 32) as u32).then_some(index)
+        (entry.owner.is_some() && entry.generation == (tag >> 32) as u32).then_some(index)
     }
 
     pub fn get_oldest_call(&self) -> Option<CallIndex> {

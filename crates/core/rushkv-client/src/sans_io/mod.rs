@@ -27,12 +27,13 @@
 //! # Ordering
 //!
 //! Calls that are unfinished at the same time take effect in any order, even for one key: a retry can
-//! overtake or fall behind another call. A call submitted after another has returned a reply or
-//! [`CallError::NotApplied`] takes effect after it. A [`crate::Pipeline`] orders commands without waiting.
+//! overtake or fall behind another call. A call submitted after another has ended takes effect after it, even if that
+//! was uncertain (`fences`). A [`crate::Pipeline`] orders commands without waiting.
 
 mod abandonment;
 mod admission;
 mod calls;
+mod fences;
 mod hedge_policy;
 mod hedging;
 mod hot_slots;
@@ -42,6 +43,7 @@ mod pacing;
 mod receive;
 mod sessions;
 mod sharing;
+mod stalls;
 mod timers;
 mod window;
 
@@ -56,7 +58,8 @@ use rushkv_types::{
 
 pub use self::abandonment::WriteId;
 use self::admission::{Backlog, PeakCapacity};
-use self::calls::{CallIndex, CallState, CallTable, LARGE_CALL_BYTES, Phase};
+use self::calls::{CallIndex, CallState, CallTable, LARGE_CALL_BYTES, Owner, Phase};
+use self::fences::Fences;
 use self::hedge_policy::HedgePolicy;
 use self::hedging::HedgeSchedule;
 use self::hot_slots::HotSlots;
@@ -64,6 +67,7 @@ use self::link::{Link, LinkState};
 use self::members::KnownBackups;
 use self::sessions::{ClusterClock, SessionSlots};
 use self::sharing::RecentReads;
+use self::stalls::Stalls;
 use crate::{CallError, Cause, ClientSettings};
 
 /// Identifies a server address within one client. See [`ClientCore::get_server_address`].
@@ -103,6 +107,8 @@ pub struct Request<'a> {
     pub is_transaction: bool,
     /// Selects RESP3 rather than RESP2 for the reply.
     pub is_resp3: bool,
+    /// Whether [`ClientSettings::stall_timeout`] applies although this is a read.
+    pub fails_in_stall: bool,
     /// The versions that a transaction requires.
     pub watches: Watches<'a>,
     /// A committed version of the partition. A watch of an absent key fails if the key was deleted after it.
@@ -199,6 +205,8 @@ pub struct ClientCore<Token> {
     retry_timers: BinaryHeap<Reverse<(Instant, Tag)>>,
     /// The abandoned calls that have no attempt in progress. They fail in the next turn.
     abandoned_calls: Vec<Tag>,
+    fences: Fences,
+    stalls: Stalls,
     /// Whether a route changed or a connection was lost since calls were last checked against both.
     needs_reroute: bool,
     next_tick_at: Instant,
@@ -234,6 +242,8 @@ impl<Token> ClientCore<Token> {
             connections_to_close: Vec::new(),
             retry_timers: BinaryHeap::new(),
             abandoned_calls: Vec::new(),
+            fences: Fences::default(),
+            stalls: Stalls::default(),
             needs_reroute: false,
             next_tick_at: Instant::ZERO,
             last_rotation_at: Instant::ZERO,
@@ -277,7 +287,9 @@ impl<Token> ClientCore<Token> {
         {
             return Err((token, CallError::NotApplied(Cause::QueueFull)));
         }
-        let hash = self.settings.shares_reads.then(|| RecentReads::compute_hash(&request)).flatten();
+        let is_fenced = self.is_fenced(request.slot, request.commands);
+        let hash =
+            (self.settings.shares_reads && !is_fenced).then(|| RecentReads::compute_hash(&request)).flatten();
         if let Some(index) = hash.and_then(|hash| self.find_shareable_read(now, &request, hash)) {
             self.counters.shared_count += 1;
             self.calls.share_call(index, token);
@@ -287,9 +299,12 @@ impl<Token> ClientCore<Token> {
             self.counters.shed_count += 1;
             return Err((token, CallError::NotApplied(Cause::Overloaded)));
         }
-        let index = self.calls.insert_call(&request, now + self.settings.call_timeout, token);
+        let index = self.calls.insert_call(&request, now + self.settings.call_timeout, Owner::Caller(token));
+        if is_fenced {
+            self.hold_fenced_call(index);
+        }
         self.next_tick_at = self.next_tick_at.min(now + timers::BUSY_TICK_INTERVAL);
-        if self.calls.get_call(index).needs_primary || !self.try_backup_read(now, index) {
+        if is_fenced || self.calls.get_call(index).needs_primary || !self.try_backup_read(now, index) {
             self.route_call(index);
         }
         if let Some(hash) = hash {
@@ -300,7 +315,7 @@ impl<Token> ClientCore<Token> {
 
     /// Returns the number of unfinished calls.
     pub fn get_call_count(&self) -> usize {
-        self.calls.get_call_count()
+        self.calls.get_caller_count()
     }
 
     /// Returns the cluster's partition count, or `None` until the first routes arrive.
@@ -385,6 +400,9 @@ impl<Token> ClientCore<Token> {
         if self.calls.get_call(index).is_abandoned {
             self.calls.get_call_mut(index).phase = Phase::Unrouted;
             return self.abandoned_calls.push(self.calls.get_tag(index));
+        }
+        if self.calls.get_call(index).is_fenced && !self.release_fenced_call(index) {
+            return;
         }
         let partition_index = self.get_partition_index(self.calls.get_call(index).slot);
         let call = self.calls.get_call_mut(index);
@@ -523,16 +541,24 @@ impl<Token> ClientCore<Token> {
         complete: &mut impl FnMut(Token, CallResult<'_>),
     ) {
         let call = self.calls.get_call(index);
-        if let Some(envelope) = call.envelope {
-            let partition_index = self.get_partition_index(call.slot);
+        let (partition_index, envelope) = (self.get_partition_index(call.slot), call.envelope);
+        match self.calls.remove_call(index) {
+            (Owner::Caller(token), sharing_tokens) => {
+                for token in sharing_tokens {
+                    // Only the first read has logged the deletion of an expired key, if any has.
+                    complete(token, result.clone().map(|reply| CallReply { version: 0, ..reply }));
+                }
+                complete(token, result);
+            }
+            (Owner::Fence, _) if envelope.is_some_and(|envelope| self.finish_fence(envelope, &result)) => {
+                return;
+            }
+            (Owner::Fence, _) => {}
+            (Owner::Probe, _) => self.finish_probe(partition_index, &result),
+        }
+        if let Some(envelope) = envelope {
             self.partitions[partition_index].session_slots.release_slot(envelope.session_slot);
         }
-        let (token, sharing_tokens) = self.calls.remove_call(index);
-        for token in sharing_tokens {
-            // Only the first read has logged the deletion of an expired key, if any has.
-            complete(token, result.clone().map(|reply| CallReply { version: 0, ..reply }));
-        }
-        complete(token, result);
     }
 
     fn fail_call(
@@ -543,6 +569,9 @@ impl<Token> ClientCore<Token> {
     ) {
         self.end_attempt(index, false);
         let is_uncertain = self.calls.get_call(index).is_uncertain;
+        if is_uncertain && self.calls.has_caller(index) {
+            self.add_fence(index);
+        }
         let error = if is_uncertain { CallError::Uncertain(cause) } else { CallError::NotApplied(cause) };
         self.complete_call(index, Err(error), complete);
     }

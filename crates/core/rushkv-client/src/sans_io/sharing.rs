@@ -65,6 +65,7 @@ impl<Token> ClientCore<Token> {
         let is_shareable = self.is_unsent(call)
             && now - self.get_submission_time(call) <= MAX_SHARED_AGE
             && call.request == request.commands
+            && call.fails_in_stall == request.fails_in_stall
             && (call.slot, call.batch, call.is_write) == (request.slot, request.batch, false)
             && (call.is_resp3, call.is_transaction) == (request.is_resp3, request.is_transaction)
             && (self.calls.count_sharing_reads(index) > 0 || are_commands_repeatable(request.commands));

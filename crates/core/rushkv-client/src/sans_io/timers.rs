@@ -5,7 +5,7 @@ use std::cmp::Reverse;
 use rushkv_resp::native::ReadMode;
 use rushkv_types::{Duration, Instant};
 
-use super::calls::Phase;
+use super::calls::{CallIndex, Phase};
 use super::link::{Link, LinkState};
 use super::{CallResult, ClientCore, ServerIndex, Transport};
 use crate::Cause;
@@ -27,8 +27,13 @@ impl<Token> ClientCore<Token> {
         complete: &mut impl FnMut(Token, CallResult<'_>),
     ) -> Instant {
         self.expire_calls(now, complete);
-        if now >= self.next_tick_at {
+        let is_tick = now >= self.next_tick_at;
+        if is_tick {
             self.shed_queued_calls(complete);
+            self.check_stalls(now, complete);
+        }
+        self.advance_fences(now, is_tick);
+        if is_tick {
             self.run_tick(now);
         }
         if std::mem::take(&mut self.needs_reroute) {
@@ -70,13 +75,18 @@ impl<Token> ClientCore<Token> {
 
     fn expire_calls(&mut self, now: Instant, complete: &mut impl FnMut(Token, CallResult<'_>)) {
         while let Some(index) = self.calls.get_oldest_call().filter(|_| self.get_oldest_deadline() <= now) {
-            let call = self.calls.get_call(index);
-            let description = match call.phase {
-                Phase::Sent(_) => format!("no reply from {}", self.get_server_address(call.server)),
-                _ => self.get_last_obstacle().to_owned(),
-            };
-            self.fail_call(index, Cause::TimedOut(description), complete);
+            self.expire_call(index, complete);
         }
+    }
+
+    pub(super) fn expire_call(&mut self, index: CallIndex, complete: &mut impl FnMut(Token, CallResult<'_>)) {
+        let call = self.calls.get_call(index);
+        let description = match call.phase {
+            Phase::Sent(_) => format!("no reply from {}", self.get_server_address(call.server)),
+            _ if call.is_fenced => "the outcome of an earlier write in its slot is unknown".to_owned(),
+            _ => self.get_last_obstacle().to_owned(),
+        };
+        self.fail_call(index, Cause::TimedOut(description), complete);
     }
 
     /// Fails the oldest of the calls that were queued while an overload was being proven.
@@ -130,7 +140,9 @@ impl<Token> ClientCore<Token> {
     }
 
     fn run_tick(&mut self, now: Instant) {
-        let is_busy = self.calls.get_call_count() > 0 || self.partitions.is_empty();
+        let is_busy = self.calls.get_call_count() > 0
+            || self.fences.has_unreleased_fence()
+            || self.partitions.is_empty();
         self.next_tick_at = now + if is_busy { BUSY_TICK_INTERVAL } else { IDLE_TICK_INTERVAL };
         self.maintain_subscriptions(now);
         for server in 0..self.links.len() as ServerIndex {

@@ -7,7 +7,7 @@ use rushkv_client::{CallError, CallResult, ClientCore, ClientSettings, Request, 
 use rushkv_resp::native::{
     self, Call, ClientFrame, DeclineReason, Endpoint, Envelope, Members, ReadMode, Route,
 };
-use rushkv_resp::peek_request;
+use rushkv_resp::{peek_request, split_arguments};
 use rushkv_types::driver::ConnectionId;
 use rushkv_types::{
     Duration, Epoch, FeatureVersion, Instant, PartitionId, Version, WallTime, compute_slot, get_partition,
@@ -35,6 +35,8 @@ pub struct Server {
     pub held_partition: Option<usize>,
     /// It reads one frame per connection and millisecond.
     pub is_slow: bool,
+    /// It reports that its partitions make no progress.
+    pub is_stalled: bool,
     /// It executes the frames of one millisecond in reverse order.
     pub reverses_frames: bool,
     pub clock_offset_ms: i64,
@@ -106,6 +108,29 @@ pub struct Partition {
     pub sessions: BTreeMap<u32, (Envelope, Version)>,
     /// The data of batches.
     pub store: StringStore,
+}
+
+impl Partition {
+    fn execute_fence(&mut self, call: Call<'_>, wall_time: WallTime, output: &mut Vec<u8>) {
+        let envelope = call.envelope.unwrap();
+        let record = self.sessions.entry(envelope.session_slot).or_default();
+        if record.0.sequence < envelope.sequence {
+            *record = (envelope, Version::NONE);
+        }
+        let batch = Some(native::Batch::default());
+        self.store.execute_batch(Call { commands: &[], batch, ..call }, wall_time, output);
+    }
+}
+
+/// Returns the partition of `commands`, and their subcommand if they are an `RKV.PARTITION`.
+fn parse_target(commands: &[u8]) -> (usize, Option<&[u8]>) {
+    match peek_request(commands).filter(|_| commands[0] == b'*') {
+        Some((number, _)) if commands.starts_with(b"*3\r\n$13\r\nRKV.PARTITION") => {
+            (usize::from(number[0] - b'0'), Some(split_arguments(commands)[2]))
+        }
+        Some((key, _)) => (get_partition(compute_slot(key), PARTITION_COUNT).to_index(), None),
+        None => (usize::from(commands[0] - b'0'), None),
+    }
 }
 
 pub struct Cluster {
@@ -266,13 +291,14 @@ impl Cluster {
     }
 
     fn execute_call(&mut self, server_index: usize, call: Call<'_>, output: &mut Vec<u8>) {
-        let partition = match peek_request(call.commands).filter(|_| call.commands[0] == b'*') {
-            Some((key, _)) => get_partition(compute_slot(key), PARTITION_COUNT).to_index(),
-            None => usize::from(call.commands[0] - b'0'),
-        };
+        let (partition, subcommand) = parse_target(call.commands);
         let wall_time = self.get_wall_time();
         let (server, state) = (&mut self.servers[server_index], &mut self.partitions[partition]);
         server.call_count += 1;
+        if subcommand == Some(b"STALL") {
+            let reply = if server.is_stalled { "$-1\r\n" } else { ":0\r\n" };
+            return native::write_reply(output, call.tag, Version::NONE, reply.as_bytes());
+        }
         if server.held_partition == Some(partition) {
             return;
         }
@@ -293,6 +319,9 @@ impl Cluster {
         }
         if call.batch.is_some() {
             return state.store.execute_batch(call, wall_time, output);
+        }
+        if subcommand == Some(b"FENCE") {
+            return state.execute_fence(call, wall_time, output);
         }
         let Some(envelope) = call.envelope else {
             return native::write_reply(

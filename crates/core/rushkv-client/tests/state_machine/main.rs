@@ -3,6 +3,7 @@
 mod cluster;
 mod pipelines;
 mod reads;
+mod stalls;
 
 use rushkv_client::{CallError, Cause, ClusterPin, Request};
 use rushkv_types::{Duration, PartitionId, Random, get_slot_range};

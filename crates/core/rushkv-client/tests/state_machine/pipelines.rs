@@ -160,7 +160,8 @@ impl Caller {
                     "step {item} was applied twice"
                 );
             }
-            // Only an uncertain write may take effect out of order, so a read can see more only after one.
+            assert!(end_offsets.values().is_sorted(), "a write of {key} took effect after a later one");
+            // A read can see more than the answered writes only after an uncertain one.
             let (mut known_length, mut has_uncertain_write) = (0, false);
             for (step, result) in results {
                 let end_offset = end_offsets.get(&step.index).copied();
@@ -294,6 +295,7 @@ fn random_faults_keep_each_slot_in_order_and_exactly_once() {
         let cluster = Cluster::new(seed, |settings| {
             (settings.call_timeout, settings.expiry_margin) =
                 (Duration::from_secs(1), Duration::from_millis(100));
+            settings.stall_timeout = (seed % 2 == 1).then_some(Duration::from_millis(200));
         });
         let mut random = Random::new(!seed);
         let mut caller = Caller::new(cluster, [2_000, 100_000, 8 << 20][seed as usize % 3]);

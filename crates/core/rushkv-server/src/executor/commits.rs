@@ -17,7 +17,7 @@ use rushkv_types::{Duration, EntryId, Instant, PartitionId, Slot, Version};
 use crate::admin::slow_log::RequestSummary;
 use crate::executor::request::{Operation, Origin, Request, RequestHeader};
 use crate::frontend::reply_queue::ReplyBytes;
-use crate::{HashMap, Server, create_hash_map};
+use crate::{HashMap, Server, ServerSettings, create_hash_map};
 
 /// A partition whose oldest reply has waited this long for its commit is stalled.
 const COMMIT_STALL_TIMEOUT: Duration = Duration::from_millis(100);
@@ -54,6 +54,9 @@ struct UncommittedReply {
     is_stalled: bool,
     /// The version that a native reply carries.
     reported_version: Version,
+    /// Whether the request is a blocking command, whose client expects a long wait.
+    can_block: bool,
+    received_at: Instant,
     executed_at: Instant,
     summary: RequestSummary,
     bytes: ReplyBytes,
@@ -99,6 +102,12 @@ impl UncommittedReplies {
         Self { queues: create_hash_map(seed), orphans: BTreeMap::new(), reply_count: 0 }
     }
 
+    /// Yields the partitions that have replies, some of them twice.
+    pub(crate) fn iter_partitions(&self) -> impl Iterator<Item = PartitionId> {
+        let queues = self.queues.iter().chain(&self.orphans);
+        queues.filter(|(_, queue)| !queue.is_empty()).map(|(&partition, _)| partition)
+    }
+
     pub(crate) fn get_reply_count(&self) -> usize {
         self.reply_count
     }
@@ -123,12 +132,17 @@ impl Server {
             is_read: header.envelope.is_none() && header.operation != Operation::Clear && !request.is_write(),
             is_stalled: false,
             reported_version,
+            can_block: request.can_block(),
+            received_at: header.received_at,
             executed_at: self.now,
             summary: self.summarize_request(request),
             bytes: ReplyBytes::from_slice(reply),
         };
         if let Some(connection) = self.clients.modify_connection(reply.origin.connection) {
             connection.uncommitted_reply_bytes += reply.get_memory_bytes();
+            if !reply.is_read {
+                connection.resend_risk.record_write();
+            }
             if matches!(dependency, Dependency::OwnEntry(_)) {
                 connection.pipelines.record_logged_write(
                     reply.origin.pipeline_role,
@@ -243,18 +257,25 @@ impl Server {
                 .is_some_and(|connection| connection.stalled_reply_bytes >= self.clients.limits.output_bytes)
     }
 
-    /// Gives up on the replies that have waited for `write_timeout` at the time `now`.
+    /// Gives up on the replies that have waited at the time `now` for `write_timeout`, or for `reply_timeout` in a stall.
     pub(crate) fn expire_uncommitted_replies(&mut self, host: &mut dyn Host, now: Instant) {
         let mut expired_replies = Vec::new();
         let UncommittedReplies { queues, orphans, .. } = &mut self.uncommitted;
         for (&partition, queue) in queues.iter_mut().chain(orphans.iter_mut()) {
-            let is_expired =
-                |reply: &UncommittedReply| now - reply.executed_at >= self.settings.write_timeout;
-            if queue.front().is_some_and(is_expired) {
+            let ServerSettings { reply_timeout, write_timeout, .. } = self.settings;
+            let has_outage = self.outages.get_stall_duration(partition) >= reply_timeout;
+            let is_expired = |reply: &UncommittedReply| {
+                now - reply.executed_at >= write_timeout
+                    || (has_outage
+                        && now - reply.received_at >= reply_timeout
+                        && !reply.can_block
+                        && self.clients.risks_resend(reply.origin, now))
+            };
+            if queue.iter().take(if has_outage { usize::MAX } else { 1 }).any(is_expired) {
                 link_next_writes(queue);
-            }
-            while let Some(reply) = queue.pop_front_if(|reply| is_expired(reply)) {
-                expired_replies.push((partition, reply));
+                let expired: VecDeque<_>;
+                (expired, *queue) = std::mem::take(queue).into_iter().partition(is_expired);
+                expired_replies.extend(expired.into_iter().map(|reply| (partition, reply)));
             }
             // A queue that grew during a stall returns its memory.
             if queue.is_empty() {
@@ -303,6 +324,9 @@ impl Server {
             _ if !may_be_applied => self.refuse_request(host, reply.origin, partition, "is not committing"),
             _ => {
                 self.counters.uncertain_writes += u64::from(!reply.is_exactly_once);
+                if reply.origin.is_ordered() {
+                    self.outages.record_uncertain_write(partition, reply.dependency.get_version());
+                }
                 let message = format!(
                     "UNCERTAIN partition {partition} did not confirm the write; it may or may not be applied"
                 );

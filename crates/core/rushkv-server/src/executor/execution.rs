@@ -262,6 +262,24 @@ impl Server {
         if is_large && self.must_queue_large_write(*partition) {
             return Some(Wait::LongQueue(*partition));
         }
+        let wait = self.execute_operation(
+            host,
+            request,
+            sees_pending || self.outages.follows_uncertain_write(header),
+        );
+        let is_held = matches!(wait, Some(Wait::WriteCapacity(_) | Wait::LearnerPacing(..)));
+        if is_held && is_large { Some(Wait::LongQueue(*partition)) } else { wait }
+    }
+
+    /// The part of [`Self::attempt_request`] that follows the admission of `request` to a served partition.
+    #[inline]
+    fn execute_operation(
+        &mut self,
+        host: &mut dyn Host,
+        request: &Request<'_>,
+        sees_pending: bool,
+    ) -> Option<Wait> {
+        let header @ RequestHeader { partition, .. } = &request.header;
         let mut reply = std::mem::take(&mut self.reply_buffer);
         let uncommitted_count = self.uncommitted.get_reply_count();
         let wait = match header.operation {
@@ -295,8 +313,7 @@ impl Server {
         if wait.is_none() && self.uncommitted.get_reply_count() == uncommitted_count {
             self.log_answered_request(request);
         }
-        let is_held = matches!(wait, Some(Wait::WriteCapacity(_) | Wait::LearnerPacing(..)));
-        if is_held && is_large { Some(Wait::LongQueue(*partition)) } else { wait }
+        wait
     }
 
     /// Applies the rules for watches. Returns the reason to wait, or `None` after a refusal.

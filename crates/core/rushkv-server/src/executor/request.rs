@@ -161,6 +161,12 @@ impl<'a> Request<'a> {
         }
     }
 
+    /// Returns whether the request is a blocking command outside a transaction.
+    #[inline]
+    pub(crate) fn can_block(&self) -> bool {
+        self.header.operation == Operation::Command && self.commands[0].get_blocking_condition().is_some()
+    }
+
     pub(crate) fn is_write(&self) -> bool {
         self.commands.iter().any(|command| command.is_write())
     }

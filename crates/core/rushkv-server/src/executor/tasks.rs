@@ -479,6 +479,7 @@ impl Server {
     }
 
     /// Runs `RKV.PARTITION partition (DBSIZE | FLUSHALL | VERSION | SCAN cursor [options])`. Only `FLUSHALL` uses `envelope`.
+    /// [`crate::compat::outages`] has `STALL` and `FENCE`.
     pub(crate) fn submit_partition_command(
         &mut self,
         host: &mut dyn Host,
@@ -487,6 +488,15 @@ impl Server {
         arguments: &[&[u8]],
     ) -> CommandResult {
         let partition = self.parse_partition(arguments[1])?;
+        match arguments {
+            [_, _, name] if name.eq_ignore_ascii_case(b"stall") => {
+                return self.send_stall_duration(host, origin, partition);
+            }
+            [_, _, name] if name.eq_ignore_ascii_case(b"fence") => {
+                return self.submit_fence(host, origin, partition, envelope);
+            }
+            _ => {}
+        }
         if matches!(arguments, [_, _, name] if name.eq_ignore_ascii_case(b"version")) {
             self.check_role(
                 self.get_identity(origin.connection),

@@ -23,10 +23,11 @@ use rushkv_types::{Duration, Instant, PartitionId, Slot, Version};
 
 use crate::admission::long_requests::{NATIVE_QUEUE_TIMEOUT, ScriptRefusals};
 use crate::compat::late_writes::MIN_FREEZE_DURATION;
+use crate::compat::outages::Outages;
 use crate::executor::backup_reads::NATIVE_READ_TIMEOUT;
 use crate::executor::blocking::BlockedRequests;
-use crate::executor::request::{Destination, Operation, Origin, ParkedRequest, Request};
-use crate::frontend::clients::LARGE_TRANSFER_BYTES;
+use crate::executor::request::{Destination, Operation, Origin, ParkedRequest, Request, RequestHeader};
+use crate::frontend::clients::{Clients, LARGE_TRANSFER_BYTES};
 use crate::frontend::connection::Barrier;
 use crate::{HashMap, Server, ServerSettings, create_hash_map};
 
@@ -175,6 +176,12 @@ impl WaitingRequests {
         }
     }
 
+    /// Yields the partition of each queue and of each request that waits for the store, with repetitions.
+    pub(crate) fn iter_partitions(&self) -> impl Iterator<Item = PartitionId> {
+        let first_requests = self.queues.values().filter_map(|queue| queue.requests.front());
+        first_requests.chain(self.loading.values()).map(|request| request.header.partition)
+    }
+
     pub(crate) fn get_request_count(&self) -> usize {
         self.request_count
     }
@@ -255,7 +262,7 @@ impl WaitingRequests {
     }
 
     /// Returns whether the first request that waits for `wait` has done so for long, and not just for turn budget.
-    fn is_queue_stalled(&self, wait: Wait, now: Instant) -> bool {
+    pub(crate) fn is_queue_stalled(&self, wait: Wait, now: Instant) -> bool {
         let first =
             self.queues.get(&wait).filter(|queue| !queue.is_woken).and_then(|queue| queue.requests.front());
         first.is_some_and(|request| now - request.held_since >= STALL_TIMEOUT)
@@ -414,8 +421,20 @@ impl WaitingRequests {
 }
 
 /// Returns the time after which `request` is refused if it waits for `wait`.
-fn get_timeout(settings: &ServerSettings, wait: Wait, request: &ParkedRequest) -> Duration {
-    match (wait, request.header.origin.destination) {
+fn get_timeout(
+    (settings, outages, clients): (&ServerSettings, &Outages, &Clients),
+    wait: Wait,
+    request: &ParkedRequest,
+    now: Instant,
+) -> Duration {
+    let RequestHeader { origin, partition, .. } = request.header;
+    match (wait, origin.destination) {
+        _ if outages.get_stall_duration(partition) >= settings.reply_timeout
+            && !request.can_block()
+            && clients.risks_resend(origin, now) =>
+        {
+            settings.reply_timeout
+        }
         // The native client would retry at once, and the request would only lose its position.
         (Wait::LongQueue(_), Destination::Tag(_)) => NATIVE_QUEUE_TIMEOUT,
         (Wait::Confirmation(_) | Wait::Route(_), Destination::Tag(_))
@@ -467,6 +486,9 @@ impl Server {
         }
         request.commands.iter().for_each(|&command| self.scripts.remember_script(command));
         parked.yield_to_lighter_connections(connection.parked_bytes, self.settings.hold_timeout);
+        if parked.is_write {
+            connection.resend_risk.record_write();
+        }
         connection.parked_count += 1;
         connection.parked_bytes += parked.get_memory_bytes();
         parked.header.origin = self.defer_reply(origin).begin_delay(wait.into(), self.now);
@@ -586,7 +608,13 @@ impl Server {
             None => self.release_request(&request),
             Some(wait)
                 if !matches!(wait, Wait::Output(_) | Wait::Keys)
-                    && self.now - waiting_since >= get_timeout(&self.settings, wait, &request) =>
+                    && self.now - waiting_since
+                        >= get_timeout(
+                            (&self.settings, &self.outages, &self.clients),
+                            wait,
+                            &request,
+                            self.now,
+                        ) =>
             {
                 self.expire_request(host, wait, &request)
             }
@@ -673,7 +701,8 @@ impl Server {
             has_abandoned_requests && self.clients.get_connection(request.header.origin.connection).is_none()
         };
         let is_expired = |wait, request: &ParkedRequest| {
-            now - request.progressed_at >= get_timeout(&self.settings, wait, request)
+            now - request.progressed_at
+                >= get_timeout((&self.settings, &self.outages, &self.clients), wait, request, now)
         };
         let loads = self
             .waiting
@@ -681,6 +710,7 @@ impl Server {
             .extract_if(|&ticket, request| is_expired(Wait::Load(ticket), request) || is_abandoned(request));
         let mut removed: Vec<_> = loads.map(|(ticket, request)| (Wait::Load(ticket), request)).collect();
         let mut held_partitions = Vec::new();
+        let has_outage = self.outages.has_stall(self.settings.reply_timeout);
         self.waiting.queues.retain(|&wait, WaitQueue { requests, .. }| {
             // These queues are not in the order of their timeouts, so any request may expire first.
             let is_unordered = matches!(
@@ -690,7 +720,7 @@ impl Server {
                     | Wait::LearnerPacing(..)
                     | Wait::Precedence(_)
                     | Wait::Clocks
-            );
+            ) || (has_outage && matches!(wait, Wait::Route(_) | Wait::Confirmation(_)));
             let is_ended =
                 |request: &ParkedRequest| is_abandoned(request) || is_unordered && is_expired(wait, request);
             if (has_abandoned_requests || is_unordered) && requests.iter().any(is_ended) {
@@ -721,7 +751,6 @@ impl Server {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::executor::request::{Operation, RequestHeader};
 
     fn create_request(arrival: u64) -> ParkedRequest {
         let header = RequestHeader {

@@ -7,6 +7,7 @@ use rushkv_types::{ClientFingerprint, Instant};
 use crate::compat::abandoned_pops::PopState;
 use crate::compat::input_ages::InputAges;
 use crate::compat::repeated_pipelines::Pipelines;
+use crate::compat::resend_risk::ResendRisk;
 use crate::compat::scan_coverage::ClientRevisions;
 use crate::compat::stock_redirects::AnnouncedPrimaries;
 use crate::executor::tasks::Task;
@@ -140,6 +141,7 @@ pub(crate) struct Connection {
     /// The connection's share of the total memory, as of its last flush.
     pub charged_bytes: usize,
     pub pops: PopState,
+    pub resend_risk: ResendRisk,
     pub revisions: ClientRevisions,
     pub pipelines: Pipelines,
     pub announced_primaries: AnnouncedPrimaries,

@@ -72,6 +72,9 @@ impl Server {
             return;
         }
         connection.pipelines.record_input(bytes.len(), self.now);
+        let is_idle = connection.input.is_empty()
+            && connection.output.get_reservation_count() + connection.output.get_sendable_bytes() == 0;
+        connection.resend_risk.record_input(bytes.len(), is_idle, self.now);
         if is_first_in_line && connection.input.is_empty() {
             let (consumed_bytes, stop) = self.execute_input(host, id, bytes);
             let Some(connection) = self.clients.modify_connection(id) else { return };

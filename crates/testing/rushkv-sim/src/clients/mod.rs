@@ -119,6 +119,9 @@ impl Clients {
                 let addresses = servers.clone().map(|server| world.machines[server].client_address.clone());
                 let mut settings = ClientSettings::new(addresses.collect());
                 settings.call_timeout = Duration::from_millis(timeout_ms);
+                if index.is_multiple_of(2) && timeout_ms < AUDITOR_TIMEOUT_MS {
+                    settings.stall_timeout = Some(settings.call_timeout / 4);
+                }
                 if is_auditor {
                     // Scripts observe the primary through the auditor, request by request.
                     (settings.hedges_reads, settings.spreads_hot_keys, settings.shares_reads) =

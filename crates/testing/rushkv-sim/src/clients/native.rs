@@ -4,9 +4,9 @@ use foldhash::fast::FixedState;
 use hashbrown::HashMap;
 use rushkv_check::history::{Outcome, Request};
 use rushkv_client::{CallError, CallResult, Cause, ClientCore, ClientSettings, Transport};
-use rushkv_resp::native::Watches;
+use rushkv_resp::native::{Envelope, Watches};
 use rushkv_types::driver::ConnectionId;
-use rushkv_types::{Instant, Version};
+use rushkv_types::{Instant, Slot, Version};
 
 use super::{Completion, Session};
 use crate::driver::{Endpoint, StreamEvent, Time, World};
@@ -22,14 +22,23 @@ struct Links {
     write_times: HashMap<ConnectionId, Time, FixedState>,
 }
 
+#[derive(Clone, Copy)]
+struct Submission {
+    time: Time,
+    slot: Slot,
+    envelope: Option<Envelope>,
+}
+
 pub(super) struct NativeClient<Token> {
     endpoint: Endpoint,
     core: ClientCore<Token>,
     links: Links,
     /// The calls of a [`Session`] that the core refused in this turn.
     refused_calls: Vec<(Token, CallError)>,
-    /// The submission time of each unfinished operation of a [`Session`].
-    submission_times: HashMap<usize, Time, FixedState>,
+    /// Each unfinished operation of a [`Session`].
+    submissions: HashMap<usize, Submission, FixedState>,
+    /// The writes that have ended as uncertain, with the time of that, until a later operation of their slot completes.
+    uncertain_writes: Vec<(Submission, Time)>,
 }
 
 impl<Token> NativeClient<Token> {
@@ -39,7 +48,8 @@ impl<Token> NativeClient<Token> {
             core: ClientCore::new(settings, seed),
             links: Links::default(),
             refused_calls: Vec::new(),
-            submission_times: HashMap::default(),
+            submissions: HashMap::default(),
+            uncertain_writes: Vec::new(),
         }
     }
 
@@ -115,8 +125,10 @@ impl Session for NativeClient<usize> {
             commands: &commands,
             ..Default::default()
         };
-        self.submission_times.insert(operation, world.now);
-        if let Err((operation, error)) = self.submit_call(world, call, operation) {
+        let result = self.core.submit_identified_call(self.read_clock(world), call, operation);
+        let envelope = result.as_ref().ok().copied().flatten();
+        self.submissions.insert(operation, Submission { time: world.now, slot: call.slot, envelope });
+        if let Err((operation, error)) = result {
             assert_eq!(
                 error,
                 CallError::NotApplied(Cause::Overloaded),
@@ -140,7 +152,7 @@ impl Session for NativeClient<usize> {
         // The history check notices such a reply only if the key has changed during its last round trip.
         let precedes_submission = |(operation, outcome): &&Completion| {
             matches!(outcome, Outcome::Completed { .. })
-                && write_time < Some(self.submission_times[operation])
+                && write_time < Some(self.submissions[operation].time)
         };
         completions[first_index..].iter().find(precedes_submission).map_or(Ok(()), |(operation, _)| {
             let message = format!("operation {operation} got the reply to a request that was sent before it");
@@ -154,7 +166,22 @@ impl Session for NativeClient<usize> {
         let deadline = self.flush_output(world, &mut |operation, result| {
             completions.push((operation, convert_result(result)))
         });
-        completions.iter().for_each(|(operation, _)| _ = self.submission_times.remove(operation));
+        for (operation, outcome) in completions.iter() {
+            let submission = self.submissions.remove(operation).expect("the operation was submitted");
+            match outcome {
+                Outcome::Uncertain => self.uncertain_writes.push((submission, world.now)),
+                Outcome::Failed => {}
+                Outcome::Completed { .. } => {
+                    let earlier_writes = self.uncertain_writes.extract_if(.., |(write, failure_time)| {
+                        write.slot == submission.slot && *failure_time < submission.time
+                    });
+                    for envelope in earlier_writes.filter_map(|(write, _)| write.envelope) {
+                        world.fenced_writes.add_write(envelope);
+                        *world.probe_counts.entry("sim_uncertain_write_fenced").or_default() += 1;
+                    }
+                }
+            }
+        }
         deadline
     }
 }

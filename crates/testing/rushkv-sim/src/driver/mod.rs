@@ -189,6 +189,8 @@ pub struct World {
     pub network: Network,
     /// The hash and the records of the run.
     pub trace: Trace,
+    /// The uncertain writes that must not commit any more.
+    pub fenced_writes: crate::oracles::FencedWrites,
     /// The number of hits of each probe.
     pub probe_counts: BTreeMap<&'static str, u64>,
     /// The probe hits that the owner has not yet drained.
@@ -233,6 +235,7 @@ impl World {
             clocks: vec![Clock::default(); endpoint_count],
             network: Network::new(endpoint_count, &hardware, random.fork_stream()),
             trace,
+            fenced_writes: Default::default(),
             probe_counts: BTreeMap::new(),
             probe_hits: Vec::new(),
             sample_frames: None,

@@ -4,11 +4,13 @@
 
 mod backup_reads;
 mod durability;
+mod fenced_writes;
 mod reference;
 
 use std::collections::BTreeMap;
 
 use backup_reads::CommitTimes;
+pub use fenced_writes::FencedWrites;
 pub use reference::CommittedEntry;
 use reference::ReferenceLog;
 use rushkv_manager::Manager;
@@ -404,6 +406,11 @@ impl PartitionRecord {
             let result = self.reference.record_commit(entry, payload, world.now);
             if !result.map_err(|message| replica.create_violation(ViolationKind::Order, &message))? {
                 continue;
+            }
+            // A recovery with data loss may commit the tail of a former member.
+            if self.recovery_epoch == Epoch::NONE {
+                let result = world.fenced_writes.check_commit(payload);
+                result.map_err(|message| replica.create_violation(ViolationKind::History, &message))?;
             }
             self.commit_times.record_commit(world, replica.machine, entry, self.observations.keys().copied());
             if self.first_commits.last().is_none_or(|commit| commit.epoch < entry.epoch) {

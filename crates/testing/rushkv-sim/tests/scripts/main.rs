@@ -28,6 +28,7 @@ mod membership;
 mod networks;
 mod reconciliation;
 mod repeated_pipelines;
+mod reply_timeouts;
 mod restart;
 mod rollback;
 mod sessions;

@@ -71,6 +71,10 @@ struct TuningOptions {
     /// below their timeouts [default: 700].
     #[arg(long, value_name = "MILLISECONDS", value_parser = clap::value_parser!(u32).range(1..))]
     late_write_timeout: Option<u32>,
+    /// The time after which a request of a Redis client fails if its partition makes no progress. Keep it 500 ms below
+    /// the timeout after which their libraries send a request again [default: 1500].
+    #[arg(long, value_name = "MILLISECONDS", value_parser = clap::value_parser!(u32).range(1..))]
+    reply_timeout: Option<u32>,
     /// The lower bound of the adaptive timeout after which a late backup is evicted or a silent primary is replaced.
     #[arg(long, value_name = "MILLISECONDS")]
     min_eviction_timeout: Option<u32>,
@@ -124,12 +128,15 @@ impl TuningOptions {
         let replication = &mut settings.replication;
         for (option, setting) in [
             (self.late_write_timeout, &mut settings.late_write_timeout),
+            (self.reply_timeout, &mut settings.reply_timeout),
             (self.lease_period, &mut replication.lease_period),
             (self.min_eviction_timeout, &mut replication.timeouts.min_failure_timeout),
             (self.max_eviction_timeout, &mut replication.timeouts.max_failure_timeout),
         ] {
             *setting = option.map_or(*setting, |milliseconds| Duration::from_millis(milliseconds.into()));
         }
+        settings.hold_timeout = settings.hold_timeout.max(settings.reply_timeout);
+        settings.write_timeout = settings.write_timeout.max(settings.reply_timeout);
         ensure!(
             replication.timeouts.min_failure_timeout <= replication.timeouts.max_failure_timeout,
             "min-eviction-timeout {:?} exceeds max-eviction-timeout {:?}",

@@ -1,0 +1,72 @@
+//! The stall timeout, and the fences of uncertain writes.
+
+use rushkv_client::{CallError, FenceTable};
+use rushkv_types::Duration;
+
+use crate::cluster::Cluster;
+
+const STALL_TIMEOUT_MS: u64 = 1_500;
+
+fn start_cluster(fences: &FenceTable) -> Cluster {
+    Cluster::start_configured(|settings| {
+        settings.stall_timeout = Some(Duration::from_millis(STALL_TIMEOUT_MS));
+        settings.fences = fences.clone();
+    })
+}
+
+#[test]
+fn write_fails_at_the_stall_timeout_if_its_primary_is_silent_or_stalled() {
+    for is_frozen in [true, false] {
+        let mut cluster = start_cluster(&FenceTable::default());
+        let server = &mut cluster.servers[2];
+        (server.is_frozen, server.is_stalled, server.held_partition) = (is_frozen, true, Some(2));
+        let write = cluster.submit_call(2, true);
+        cluster.advance_time(STALL_TIMEOUT_MS - 1);
+        assert_eq!(cluster.results[write], None);
+        cluster.advance_time(100);
+        assert!(matches!(cluster.results[write], Some(Err(CallError::Uncertain(_)))));
+        assert_eq!(cluster.client.get_call_count(), 0);
+    }
+}
+
+#[test]
+fn long_request_outlasts_the_stall_timeout_also_after_a_change_of_primary() {
+    let mut cluster = start_cluster(&FenceTable::default());
+    cluster.servers.iter_mut().for_each(|server| server.held_partition = Some(2));
+    let write = cluster.submit_call(2, true);
+    cluster.advance_time(4_000);
+    cluster.servers[2].is_frozen = true;
+    cluster.advance_time(500);
+    cluster.move_primary(2, 3);
+    cluster.advance_time(8_000);
+    assert_eq!(cluster.results[write], None);
+}
+
+#[test]
+fn backlog_outlasts_the_stall_timeout() {
+    let mut cluster = start_cluster(&FenceTable::default());
+    cluster.servers[2].is_slow = true;
+    let writes: Vec<_> = (0..5_000).map(|_| cluster.submit_call(2, true)).collect();
+    cluster.advance_time(6_000);
+    assert!(writes.iter().all(|&write| matches!(cluster.results[write], Some(Ok(_)))));
+}
+
+#[test]
+fn calls_of_all_clients_that_share_a_fence_wait_for_it() {
+    let fences = FenceTable::default();
+    let [mut writer, mut reader] = [(); 2].map(|()| start_cluster(&fences));
+    writer.servers[2].is_frozen = true;
+    writer.submit_call(2, true);
+    writer.advance_time(STALL_TIMEOUT_MS + 100);
+    let [fenced_read, other_read] = [2, 3].map(|partition| reader.submit_call(partition, false));
+    reader.advance_time(500);
+    assert_eq!([fenced_read, other_read].map(|read| reader.results[read].is_some()), [false, true]);
+    // The fence outlasts the timeout of its own call.
+    writer.advance_time(20_000);
+    reader.advance_time(100);
+    assert_eq!(reader.results[fenced_read], None);
+    writer.servers[2].is_frozen = false;
+    writer.advance_time(1_000);
+    reader.advance_time(50);
+    assert!(matches!(reader.results[fenced_read], Some(Ok(_))));
+}

@@ -1,0 +1,79 @@
+//! Requests whose partition makes no progress get a reply before a library would send them again.
+
+use rushkv_sim::driver::{LinkEffect, MILLISECOND};
+use rushkv_sim::plan::FaultKind;
+
+use crate::harness::{MANAGERS, run_adjusted_script, run_script};
+
+/// Jedis has the shortest timeout after which a library sends a request again.
+const LIBRARY_TIMEOUT_MS: u64 = 2_000;
+
+#[test]
+fn pipeline_is_answered_before_the_library_timeout_in_an_outage() {
+    // The first write is logged unless the backups have been silent for long.
+    for (delay_ms, expected_for_write) in [(0, "UNCERTAIN"), (1_000, "TIMEDOUT")] {
+        run_script(|script| {
+            let [primary, first, second] = script.get_members();
+            let session = script.open_session(primary);
+            assert_eq!(script.execute_in_session(session, "SET {t} 0"), "OK");
+            script.inject_fault(&[&MANAGERS[..], &[first, second]].concat(), FaultKind::Freeze, 7_000);
+            script.run_for(delay_ms);
+            let start_time = script.simulation.world.now;
+            script.send_lines(session, "INCR {t}\nGET {t}\nINCR {t}");
+            let replies = [(); 3].map(|()| script.read_session_text(session));
+            let duration_ms = (script.simulation.world.now - start_time) / MILLISECOND;
+            assert_eq!(replies, [expected_for_write, "TIMEDOUT", "TIMEDOUT"]);
+            assert!((1_500..LIBRARY_TIMEOUT_MS - 300).contains(&duration_ms), "{duration_ms} ms");
+        });
+    }
+}
+
+#[test]
+fn read_of_another_connection_does_not_pass_an_uncertain_write() {
+    run_script(|script| {
+        let [primary, first, second] = script.get_members();
+        let [writer, reader] = [(); 2].map(|()| script.open_session(primary));
+        assert_eq!(script.execute_in_session(writer, "MSET {t} 0 {t}:other 0"), "OK");
+        script.inject_fault(&[first, second], FaultKind::Freeze, 2_500);
+        assert_eq!(script.execute_in_session(writer, "INCR {t}"), "UNCERTAIN");
+        // The manager confirms the reads.
+        assert_eq!(script.execute_in_session(reader, "GET {t}:other"), "0");
+        assert_eq!(script.execute_in_session(reader, "GET {t}"), "1");
+    });
+}
+
+#[test]
+fn pipeline_that_keeps_committing_outlasts_the_reply_timeout() {
+    run_adjusted_script(
+        |plan| {
+            plan.tuning.page_elements = 2;
+            (plan.tuning.min_failure_timeout_ms, plan.tuning.max_failure_timeout_ms) = (400, 400);
+        },
+        |script| {
+            let members = script.get_members();
+            let sessions = [(); 24].map(|()| script.open_session(members[0]));
+            script.inject_fault(&members, FaultKind::SlowDiskMs(25), 5_000);
+            let start_time = script.simulation.world.now;
+            for (index, &session) in sessions.iter().enumerate() {
+                script.send_lines(session, &format!("SET {{t}}:{index} {}", "x".repeat(40_000)));
+            }
+            assert_eq!(sessions.map(|session| script.read_session_text(session)), ["OK"; 24]);
+            let duration_ms = (script.simulation.world.now - start_time) / MILLISECOND;
+            assert!(duration_ms > LIBRARY_TIMEOUT_MS, "the writes took only {duration_ms} ms");
+        },
+    );
+}
+
+#[test]
+fn write_in_flight_survives_a_freeze_of_the_whole_cluster() {
+    run_script(|script| {
+        let members @ [primary, first, second] = script.get_members();
+        let session = script.open_session(primary);
+        assert_eq!(script.execute_in_session(session, "SET {t} 0"), "OK");
+        script.impair_link(&[first, second], &[primary], LinkEffect::Hold, 3_010);
+        script.send_lines(session, "INCR {t}");
+        script.run_for(2);
+        script.inject_fault(&[MANAGERS, members].concat(), FaultKind::Freeze, 3_000);
+        assert_eq!(script.read_session_text(session), "1");
+    });
+}
