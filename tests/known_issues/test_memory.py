@@ -1,4 +1,4 @@
-"""Workloads that take a server above a small `--memory`."""
+"""Workloads that strain a small `--memory`."""
 
 import contextlib
 import os
@@ -46,6 +46,24 @@ class MemoryTest(unittest.TestCase):
         peak_mib = max(map(read_peak_mib, servers))
         print(f"the peak resident size is {peak_mib} MiB")
         self.assertLessEqual(peak_mib, MEMORY_MIB, "the peak resident size exceeds --memory")
+
+    def test_deletion_of_many_small_hashes_adds_little_memory(self) -> None:
+        cluster, keys = self.start_cluster(3, 16), [f"profile:{index:0100}" for index in range(500_000)]
+        fields = [part for index in range(8) for part in (f"field{index}", "v")]
+
+        def execute_for_keys(name: str, *arguments: str) -> set[Any]:
+            with contextlib.closing(Connection(self.proxy_address)) as connection:
+                batches = (keys[start : start + 1000] for start in range(0, len(keys), 1000))
+                pipelines = ([(name, key, *arguments) for key in batch] for batch in batches)
+                replies = {reply for commands in pipelines for reply in connection.execute_pipeline(commands)}
+            wait_until(lambda: cluster.try_admin("verify").returncode == 0, "a checkpoint on each server")
+            return replies
+
+        self.assertEqual(execute_for_keys("HSET", *fields), {8})
+        self.assertEqual(execute_for_keys("DEL"), {1})
+        peak_mib = max(map(read_peak_mib, cluster.servers))
+        print(f"the peak resident size is {peak_mib} MiB")
+        self.assertLessEqual(peak_mib, MEMORY_MIB * 1.15)
 
     @known_issue("exceeds --memory")
     def test_writes_of_30_mb_stay_within_the_limit(self) -> None:
