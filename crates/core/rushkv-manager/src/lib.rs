@@ -46,3 +46,4 @@ mod view;
 
 pub use manager::Manager;
 pub use settings::ManagerSettings;
+pub use upgrade::find_newer_command;

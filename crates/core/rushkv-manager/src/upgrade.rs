@@ -155,3 +155,8 @@ fn refuse_release(host: &mut dyn Host, own_address: &str, message: &ToManager, v
         encode_frame(FrameKind::FromManager, &FromManager { cluster: Some(ClusterId(0)), sender, reply });
     host.send_frame(&message.reply_address, FrameLane::Control, &frame);
 }
+
+/// Describes a command in `frame` that release 0.3.0 cannot apply. The simulator runs it at feature version 0.
+pub fn find_newer_command(frame: &[u8]) -> Option<String> {
+    Consensus::find_newer_command(frame)
+}

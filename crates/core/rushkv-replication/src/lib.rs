@@ -31,6 +31,7 @@ mod size_class;
 mod snapshot;
 mod start_pacing;
 mod storage;
+mod version_audit;
 mod wall_clock;
 
 pub use api::{
@@ -48,3 +49,4 @@ pub use storage::quarantine::{
 };
 pub use storage::recovery::{RecoveredStore, read_store};
 pub use storage::salvage::discard_incomplete_replicas;
+pub use version_audit::{find_newer_message, find_newer_record};

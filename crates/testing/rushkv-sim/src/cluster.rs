@@ -9,7 +9,7 @@ use rushkv_server::{Server, ServerSettings};
 use rushkv_types::driver::Node;
 use rushkv_types::storage::{Storage, StorageResult};
 use rushkv_types::survey::LOST_HISTORY_INCREMENT;
-use rushkv_types::{Address, ClusterMap, Duration, Member, PartitionId, StoreId, StoreInfo};
+use rushkv_types::{Address, ClusterMap, Duration, FeatureVersion, Member, PartitionId, StoreId, StoreInfo};
 
 use crate::driver::{Endpoint, Padding, World};
 use crate::plan::{Plan, Topology, Tuning};
@@ -41,6 +41,9 @@ pub struct Cluster {
     pub lineages: Vec<DiskLineage>,
     /// The latest map that any manager has applied.
     pub map: ClusterMap,
+    /// The highest feature version of the release that each machine starts next.
+    pub releases: Vec<FeatureVersion>,
+    initial_version: FeatureVersion,
     topology: Topology,
     /// The settings of each node that starts from now on.
     pub tuning: Tuning,
@@ -56,6 +59,8 @@ impl Cluster {
             nodes: (0..machine_count).map(|_| None).collect(),
             lineages: vec![DiskLineage::default(); machine_count],
             map: ClusterMap::default(),
+            releases: vec![FeatureVersion::LATEST; machine_count],
+            initial_version: if plan.has_upgrade { FeatureVersion::V0 } else { FeatureVersion::LATEST },
             topology: plan.topology.clone(),
             tuning: plan.tuning.clone(),
             padding: plan.benchmark.as_ref().map(|benchmark| benchmark.padding),
@@ -186,7 +191,11 @@ impl Cluster {
         let managers = self.get_managers().map(|index| world.machines[index].peer_address.clone()).collect();
         let hardware = &world.machines[machine];
         if self.get_managers().contains(&machine) {
-            let settings = self.build_manager_settings(hardware.peer_address.clone(), managers);
+            let settings = ManagerSettings {
+                max_feature_version: self.releases[machine],
+                initial_feature_version: self.initial_version,
+                ..self.build_manager_settings(hardware.peer_address.clone(), managers)
+            };
             return Ok(ClusterNode::Manager(Box::new(Manager::open(settings, storage, seed)?)));
         }
         let info = StoreInfo {
@@ -195,7 +204,8 @@ impl Cluster {
             host: world.machines[self.find_host(machine)].name.clone(),
             zone: format!("zone-{}", self.find_zone(machine)),
         };
-        let settings = self.build_server_settings(info, managers);
+        let mut settings = self.build_server_settings(info, managers);
+        settings.replication.max_feature_version = self.releases[machine];
         if has_marker(storage.disk, DAMAGED_MARKER)? {
             return Ok(ClusterNode::Quarantine(Quarantine::open(&settings.replication, storage.disk, seed)?));
         }

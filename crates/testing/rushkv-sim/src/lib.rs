@@ -38,6 +38,7 @@ pub mod trace;
     reason = "no result depends on a turn's thread"
 )]
 mod turn_pool;
+mod upgrade;
 pub mod value_fuzzing;
 
 use plan::Plan;

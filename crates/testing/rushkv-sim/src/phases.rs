@@ -91,6 +91,9 @@ impl Simulation {
         }
         self.clients.set_load_enabled(&mut self.world, false);
         self.repair_cluster(plan)?;
+        if plan.has_upgrade {
+            self.finish_upgrade()?;
+        }
         self.wait_for_host_spread(&plan.topology)?;
         self.read_all_keys()?;
         self.check_client_history(plan)

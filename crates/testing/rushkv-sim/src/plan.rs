@@ -3,7 +3,7 @@
 //! A seed only generates a [`Plan`]; the run is a function of the plan. A plan stays meaningful when the
 //! generator changes, so it is the unit that is saved, edited, shrunk and kept as a regression test.
 
-use rushkv_types::PartitionId;
+use rushkv_types::{FeatureVersion, PartitionId};
 use serde::{Deserialize, Serialize};
 
 use crate::driver::{EngineOperation, Hardware, JobClass, LinkEffect, Padding};
@@ -39,6 +39,9 @@ pub struct Plan {
     /// A missed deadline ends the run, but is no violation. The history up to that point is still checked.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub checks_only_safety: bool,
+    /// Creates the cluster at feature version 0, and requires a finalization to succeed once it is healthy again.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_upgrade: bool,
     /// Before the fault phase, stops all members of this partition and recovers it with data loss.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub lost_partition: Option<PartitionId>,
@@ -332,6 +335,10 @@ pub enum FaultKind {
     /// Cuts the server off from the managers and sends `admin remove`, if the cluster must survive the loss
     /// of its data. After the duration, it returns with an empty disk.
     Remove,
+    /// Limits the node to this feature version from its next start on.
+    InstallRelease(FeatureVersion),
+    /// Repeats `admin upgrade finalize` for the duration.
+    FinalizeUpgrade,
     /// Records the configurations for [`Target::Saved`].
     SaveRoles,
     /// One client keeps reading a key of this partition from the server. Once another server is the primary, a second

@@ -28,6 +28,8 @@ pub enum ViolationKind {
     State,
     /// Managers disagree, or a configuration breaks an invariant.
     Configuration,
+    /// A node sent or stored a format before its feature version, or can be rolled back after the activation.
+    FeatureVersion,
     /// A recoverable partition did not serve within the deadline.
     Availability,
     /// The cluster did not become healthy after the faults ended.

@@ -183,6 +183,7 @@ impl Scenario {
             }),
             has_faults_during_init: false,
             checks_only_safety: false,
+            has_upgrade: false,
             lost_partition: None,
             fault_phase_ms: 0,
             faults: Vec::new(),

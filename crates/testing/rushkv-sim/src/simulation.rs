@@ -12,6 +12,7 @@ use crate::plan::{Benchmark, Plan};
 use crate::report::{Violation, ViolationKind};
 use crate::trace::{Recorder, Recording, Trace};
 use crate::turn_pool::TurnPool;
+use crate::upgrade::VersionOracle;
 
 /// The interval at which [`Simulation::wait_until`] evaluates its condition.
 const POLL_INTERVAL: Time = 10 * MILLISECOND;
@@ -48,6 +49,7 @@ pub struct Simulation {
     /// The administrator's client.
     pub operator: Operator,
     pub(crate) oracles: Oracles,
+    version_oracle: Option<VersionOracle>,
     turn_pool: TurnPool,
     random: Random,
 }
@@ -86,6 +88,7 @@ impl Simulation {
             open_loop: None,
             is_data_loss_permitted: false,
             oracles: Oracles::new(plan, machine_count),
+            version_oracle: plan.has_upgrade.then(|| VersionOracle::new(&mut world)),
             // Recorded lines need the order of one thread.
             turn_pool: TurnPool::new(
                 plan.topology.server_count,
@@ -208,6 +211,9 @@ impl Simulation {
         let machine = turn.machine;
         let stop_result = self.world.finish_turn(turn);
         self.oracles.check_turn(&mut self.world, &mut self.cluster, machine)?;
+        if let Some(oracle) = &mut self.version_oracle {
+            oracle.check_turn(&self.world, &self.cluster)?;
+        }
         if self.world.machines[machine].get_spin_count() > MAX_SPIN_COUNT {
             let name = self.world.get_name(machine);
             let message =

@@ -7,6 +7,7 @@
 
 mod probes;
 mod sequences;
+mod upgrades;
 
 use rushkv_types::{PartitionId, Random};
 use sequences::{SEQUENCE_KINDS, SequenceKind};
@@ -93,6 +94,7 @@ pub fn draw_plan(seed: u64) -> Plan {
         benchmark: None,
         checks_only_safety: false,
         has_faults_during_init: seed.is_multiple_of(8),
+        has_upgrade: false,
         lost_partition: (seed % 16 == 1).then_some(PartitionId::FIRST),
         faults: Vec::new(),
         outages: Vec::new(),
@@ -123,6 +125,7 @@ pub fn draw_plan(seed: u64) -> Plan {
     }
     faults.sort_by_key(|fault| fault.at_ms);
     (plan.faults, plan.outages) = (faults, outages);
+    upgrades::add_upgrade(&mut plan);
     plan
 }
 

@@ -2,9 +2,17 @@
 
 use std::collections::BTreeMap;
 
-use rushkv_types::{Address, ClusterVersions, Instant, NodeVersions};
+use rushkv_types::frame::{FrameKind, split_frame, take_value};
+use rushkv_types::{Address, ClusterVersions, Instant, NodeVersions, WallTime};
 
 use super::Consensus;
+use super::raft::{Content, Entry, Message};
+use super::wire::{Body, Envelope};
+use crate::state::{AdminAction, Command};
+
+/// The numbers of enum variants in release 0.3.0.
+const COMMAND_COUNT: u32 = 11;
+const ADMIN_ACTION_COUNT: u32 = 5;
 
 impl Consensus {
     /// Returns the versions of this manager and of those that answer.
@@ -14,6 +22,17 @@ impl Consensus {
             .iter_announcements(now)
             .map(|(address, peer)| (address.clone(), peer.hello.get_versions()));
         peers.chain([(self.settings.address.clone(), self.get_own_versions())]).collect()
+    }
+
+    /// Describes the first command in `frame` that is newer than feature version 0, except those of a finalization.
+    pub fn find_newer_command(frame: &[u8]) -> Option<String> {
+        let Ok((FrameKind::Consensus, mut body)) = split_frame(frame) else { return None };
+        let Body::Raft(Message { content: Content::Append { entries, .. }, .. }) =
+            take_value::<Envelope>(&mut body).ok()?.body
+        else {
+            return None;
+        };
+        entries.iter().find_map(describe_newer_command)
     }
 
     pub(super) fn get_own_versions(&self) -> NodeVersions {
@@ -34,4 +53,19 @@ impl Consensus {
             .max_feature_version
             .check_support(self.get_state().map.get_versions().prepared, "the cluster")
     }
+}
+
+fn describe_newer_command(entry: &Entry) -> Option<String> {
+    let (_, command): (WallTime, Command) = take_value(&mut &entry.payload[..]).ok()?;
+    let mut bytes = &entry.payload[..];
+    let (_, command_index): (WallTime, u32) = take_value(&mut bytes).ok()?;
+    let is_newer = match command {
+        Command::ActivateVersion { .. } | Command::Admin { action: AdminAction::PrepareVersion(_), .. } => {
+            false
+        }
+        // The request id precedes the index of the action's variant.
+        Command::Admin { .. } => take_value::<(u64, u32)>(&mut bytes).ok()?.1 >= ADMIN_ACTION_COUNT,
+        _ => command_index >= COMMAND_COUNT,
+    };
+    is_newer.then(|| format!("the manager command {command:?}"))
 }

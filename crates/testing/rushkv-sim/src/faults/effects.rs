@@ -1,7 +1,7 @@
 //! The effect of each kind of fault and outage.
 
 use rushkv_manager::admin::AdminRequest;
-use rushkv_types::{Duration, PartitionId, StoreState};
+use rushkv_types::{Duration, FeatureVersion, PartitionId, StoreState};
 
 use super::{Injector, MAX_WALL_CLOCK_SKEW_MS, Scope, Timer};
 use crate::clients::Polling;
@@ -12,6 +12,7 @@ use crate::driver::{
 use crate::plan::{DataLoss, FaultKind, LinkDirection, Outage, OutageKind, StopKind, Target};
 
 const REMOVAL_RETRY_INTERVAL: Time = 150 * MILLISECOND;
+const FINALIZATION_RETRY_INTERVAL: Time = 150 * MILLISECOND;
 const MAX_POLLING_INTERVAL: Time = 8 * MILLISECOND;
 
 fn add_link_rule(
@@ -136,6 +137,8 @@ impl Injector {
                 self.set_timer(scope.world, end_time, Timer::ActivateServer(machine));
             }
             FaultKind::Remove => self.begin_removal(scope, machine, end_time),
+            FaultKind::InstallRelease(version) => scope.cluster.releases[machine] = version,
+            FaultKind::FinalizeUpgrade => self.continue_finalization(scope, end_time),
             _ => {
                 scope.world.trace.add_note(now, Some(machine), None, format_args!("the fault does not apply"))
             }
@@ -282,6 +285,18 @@ impl Injector {
         let request =
             if is_draining { AdminRequest::Drain { server } } else { AdminRequest::Activate { server } };
         self.send_admin_request(scope, &request);
+    }
+
+    pub(super) fn continue_finalization(&mut self, scope: &mut Scope<'_>, end_time: Time) {
+        let now = scope.world.now;
+        if now < end_time && scope.cluster.map.get_versions().prepared < FeatureVersion::LATEST {
+            self.send_admin_request(scope, &AdminRequest::FinalizeUpgrade);
+            self.set_timer(
+                scope.world,
+                now + FINALIZATION_RETRY_INTERVAL,
+                Timer::ContinueFinalization(end_time),
+            );
+        }
     }
 
     /// Sends one request, which may be lost, through a random server.

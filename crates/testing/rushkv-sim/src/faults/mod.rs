@@ -48,6 +48,8 @@ enum Timer {
     /// Repeats `admin remove` until the given time, and then replaces the disk.
     ContinueRemoval(Endpoint, Time),
     ContinuePolling(Polling),
+    /// Repeats `admin upgrade finalize` until the given time.
+    ContinueFinalization(Time),
 }
 
 /// What the history check must know about stops of monotonic clocks.
@@ -220,6 +222,7 @@ impl Injector {
             Timer::ActivateServer(server) => self.send_drain_request(scope, server, false),
             Timer::ContinueRemoval(server, end_time) => self.continue_removal(scope, server, end_time),
             Timer::ContinuePolling(polling) => self.continue_polling(scope, polling),
+            Timer::ContinueFinalization(end_time) => self.continue_finalization(scope, end_time),
         }
         Ok(())
     }

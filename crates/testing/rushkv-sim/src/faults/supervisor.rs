@@ -1,6 +1,7 @@
 //! Starts, kills and restarts processes, and decides whether a node had a reason to stop.
 
 use rushkv_replication::{RELEASED_MARKER, has_marker};
+use rushkv_types::FeatureVersion;
 
 use super::{Injector, Scope, Timer};
 use crate::driver::{Endpoint, MILLISECOND, Time};
@@ -8,6 +9,12 @@ use crate::plan::{DataLoss, StopKind};
 use crate::report::{Violation, ViolationKind};
 
 const MAX_RESTART_DELAY: Time = 200 * MILLISECOND;
+
+/// Returns whether `result` is the exit of an old release after the start of a finalization. The operator then upgrades it.
+fn is_release_refusal(scope: &Scope<'_>, result: &Result<(), String>) -> bool {
+    result.as_ref().is_err_and(|message| message.contains("run a newer release"))
+        && scope.cluster.map.get_versions().prepared > FeatureVersion::V0
+}
 
 impl Injector {
     /// Starts the node of `machine`, unless it is running or must stay down.
@@ -60,8 +67,14 @@ impl Injector {
         machine: Endpoint,
         result: Result<(), String>,
     ) -> Result<(), Violation> {
+        let is_release_refused = is_release_refusal(scope, &result);
+        if is_release_refused {
+            scope.cluster.releases[machine] = FeatureVersion::LATEST;
+            scope.world.count_probe("sim_old_release_refused", machine, scope.world.now);
+        }
         let (hardware, now) = (&scope.world.machines[machine], scope.world.now);
-        let has_cause = hardware.device.error_count.get() > 0
+        let has_cause = is_release_refused
+            || hardware.device.error_count.get() > 0
             || has_marker(&hardware.device, RELEASED_MARKER) == Ok(true)
             || self.machines[machine].removed_store.is_some()
             || (result.is_ok() && self.machines[machine].is_stopping);

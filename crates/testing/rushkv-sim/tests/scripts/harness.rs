@@ -22,6 +22,18 @@ const WAIT_TIMEOUT: Time = 10 * SECOND;
 /// Shorter than any network latency, so that a script acts before the next message arrives.
 const POLL_INTERVAL: Time = 50 * MICROSECOND;
 
+const HARDWARE: Hardware = Hardware {
+    network_latency_us: 300,
+    link_bytes_per_us: 1_250,
+    sync_latency_us: 500,
+    read_latency_us: 100,
+    disk_bytes_per_us: 1_000,
+    event_cost_ns: 1_000,
+    socket_buffer_bytes: 64 << 10,
+    fragmentation_percent: 0,
+    calibration: None,
+};
+
 pub struct Script {
     pub simulation: Simulation,
     plan: Plan,
@@ -59,17 +71,6 @@ fn create_plan(seed: u64) -> Plan {
         manager_checkpoint_bytes: 64 << 10,
         manager_retained_entry_count: 1_024,
     };
-    let hardware = Hardware {
-        network_latency_us: 300,
-        link_bytes_per_us: 1_250,
-        sync_latency_us: 500,
-        read_latency_us: 100,
-        disk_bytes_per_us: 1_000,
-        event_cost_ns: 1_000,
-        socket_buffer_bytes: 64 << 10,
-        fragmentation_percent: 0,
-        calibration: None,
-    };
     let load = Load {
         native_client_count: 2,
         stock_client_count: 2,
@@ -93,9 +94,10 @@ fn create_plan(seed: u64) -> Plan {
     // The oracles keep the payloads that `accept_data_loss` needs only if `lost_partition` is set.
     Plan {
         topology,
-        hardware,
+        hardware: HARDWARE,
         tuning,
         load,
+        has_upgrade: false,
         lost_partition: Some(PartitionId(0)),
         faults: Vec::new(),
         outages: Vec::new(),
