@@ -48,6 +48,23 @@ impl<Token> ClientCore<Token> {
         }
     }
 
+    /// Makes the calls whose token satisfies `is_abandoned` fail with [`Cause::Abandoned`]. The connections that carry one are
+    /// replaced, so that their servers drop it unless it has started. The other calls of those connections are repeated.
+    pub fn abandon_calls(&mut self, now: Instant, is_abandoned: impl Fn(&Token) -> bool) {
+        let is_selected = |&index: &CallIndex| self.calls.get_token(index).is_some_and(&is_abandoned);
+        for index in self.calls.iter_calls().filter(is_selected).collect::<Vec<_>>() {
+            let call = self.calls.get_call_mut(index);
+            call.is_abandoned = true;
+            let (phase, server) = (call.phase, call.server);
+            if matches!(phase, Phase::Sent(generation) if generation == self.links[server as usize].generation)
+            {
+                self.abort_connection(now, server, "it carries an abandoned call");
+            }
+            self.end_attempt(index, false);
+            self.route_call(index);
+        }
+    }
+
     pub(super) fn fail_abandoned_calls(&mut self, complete: &mut impl FnMut(Token, CallResult<'_>)) {
         while let Some(tag) = self.abandoned_calls.pop() {
             if let Some(index) = self.calls.find_call(tag) {

@@ -157,7 +157,15 @@ impl<Token> CallTable<Token> {
     }
 
     pub fn has_caller(&self, index: CallIndex) -> bool {
-        matches!(self.entries[index as usize].owner, Some(Owner::Caller(_)))
+        self.get_token(index).is_some()
+    }
+
+    /// Returns the caller's data for a call, unless the client itself owns it.
+    pub fn get_token(&self, index: CallIndex) -> Option<&Token> {
+        match &self.entries[index as usize].owner {
+            Some(Owner::Caller(token)) => Some(token),
+            _ => None,
+        }
     }
 
     /// Yields the unfinished calls, oldest first.

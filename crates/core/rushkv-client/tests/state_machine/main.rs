@@ -210,6 +210,20 @@ fn abandoned_write_finishes_its_attempt_and_starts_no_other() {
 }
 
 #[test]
+fn abandoned_call_fails_at_once_and_others_of_its_connection_are_repeated() {
+    let mut cluster = Cluster::start_connected();
+    cluster.servers[3].is_frozen = true;
+    let (abandoned, other) = (cluster.submit_call(3, true), cluster.submit_call(3, true));
+    cluster.advance_time(5);
+    cluster.client.abandon_calls(cluster.now, |&token| token == abandoned);
+    cluster.advance_time(1);
+    assert_eq!(cluster.results[abandoned], Some(Err(CallError::Uncertain(Cause::Abandoned))));
+    cluster.move_primary(3, 0);
+    cluster.advance_time(100);
+    assert_reply(&cluster, other, ":1");
+}
+
+#[test]
 fn credentials_count_as_refused_only_if_no_subscribed_server_accepts_them() {
     let mut cluster = Cluster::start_connected();
     for (refusing_count, expected) in [(2, false), (SERVER_COUNT, true), (0, false)] {
