@@ -59,30 +59,9 @@ pub struct DurableLog {
 }
 
 impl DurableLog {
-    /// Recovers the image from `disk`, and starts a new run of the log. A disk with a file that stays unreadable
-    /// after a successful sync counts as empty, except for a sole manager, which has no other source of its state.
+    /// Recovers the image from `disk`, and starts a new run of the log. It returns [`StorageError::DamagedTable`], and
+    /// changes nothing, if a file is unreadable or the state file has a bad checksum.
     pub fn open(
-        disk: &dyn Disk,
-        settings: &ManagerSettings,
-        random: &mut Random,
-    ) -> StorageResult<(Self, Image)> {
-        match Self::recover_image(disk, settings, random) {
-            Err(StorageError::DamagedTable(message)) => tracing::warn!("{message}; retrying after a sync"),
-            result => return result,
-        }
-        // An outage of the whole disk, which several managers may share, fails or delays this write.
-        write_temporary_file(disk, &[FORMAT_VERSION])?;
-        match Self::recover_image(disk, settings, random) {
-            Err(StorageError::DamagedTable(message)) if settings.managers.len() > 1 => {
-                tracing::error!("{message}; starting as an empty manager");
-                quarantine_files(disk)?;
-                Self::recover_image(disk, settings, random)
-            }
-            result => result,
-        }
-    }
-
-    fn recover_image(
         disk: &dyn Disk,
         settings: &ManagerSettings,
         random: &mut Random,
@@ -211,7 +190,7 @@ impl DurableLog {
 
 /// Renames the state file and each unreadable file, which the log would otherwise reuse. The state file is first, so
 /// that no crash leaves it with a part of its log.
-fn quarantine_files(disk: &dyn Disk) -> StorageResult<()> {
+pub fn quarantine_files(disk: &dyn Disk) -> StorageResult<()> {
     let mut files = disk.list_files()?;
     files.sort_by_key(|(name, _)| name != STATE_FILE);
     for (name, _) in files.iter().filter(|(name, _)| !name.ends_with(DAMAGED_SUFFIX)) {
@@ -302,8 +281,7 @@ fn check_entries(image: &Image, previous_index: u64, entries: &[Entry], hard_sta
     (is_consecutive && (image.applied.index..=last_index).contains(&hard_state.commit_index)).then_some(())
 }
 
-/// Returns the contents of the state file. A file with a bad checksum counts as an empty disk: the manager
-/// then takes a new id, so nothing that it promised earlier matters.
+/// Returns the contents of the state file, if there is one.
 fn read_state_file(disk: &dyn Disk) -> StorageResult<Option<(LogPosition, Image, RecordDecoder)>> {
     if !disk.list_files()?.iter().any(|(name, _)| name == STATE_FILE) {
         return Ok(None);
@@ -324,11 +302,7 @@ fn read_state_file(disk: &dyn Disk) -> StorageResult<Option<(LogPosition, Image,
         Some(([version, ..], _)) => Err(StorageError::Corrupt(format!(
             "{STATE_FILE} has format version {version}; this build supports versions 1 to {FORMAT_VERSION}"
         ))),
-        _ => {
-            tracing::error!("{STATE_FILE} has a bad checksum; starting as an empty manager");
-            disk.rename_file(STATE_FILE, &format!("{STATE_FILE}{DAMAGED_SUFFIX}"))?;
-            Ok(None)
-        }
+        _ => Err(StorageError::DamagedTable(format!("{STATE_FILE} has a bad checksum"))),
     }
 }
 
@@ -337,15 +311,11 @@ fn write_state_file(disk: &dyn Disk, position: LogPosition, image: &Image) -> St
     let mut bytes = vec![if extensions.is_empty() { PLAIN_FORMAT_VERSION } else { FORMAT_VERSION }];
     append_value(&mut bytes, &(position, image, extensions));
     bytes.extend_from_slice(&crc32c::crc32c(&bytes).to_le_bytes());
-    write_temporary_file(disk, &bytes)?;
-    disk.rename_file(TEMPORARY_FILE, STATE_FILE)?;
-    disk.sync_directory()
-}
-
-fn write_temporary_file(disk: &dyn Disk, bytes: &[u8]) -> StorageResult<()> {
     if disk.list_files()?.iter().any(|(name, _)| name == TEMPORARY_FILE) {
         disk.remove_file(TEMPORARY_FILE)?;
     }
-    disk.write_at(TEMPORARY_FILE, 0, bytes)?;
-    disk.sync_file(TEMPORARY_FILE)
+    disk.write_at(TEMPORARY_FILE, 0, &bytes)?;
+    disk.sync_file(TEMPORARY_FILE)?;
+    disk.rename_file(TEMPORARY_FILE, STATE_FILE)?;
+    disk.sync_directory()
 }

@@ -3,9 +3,10 @@
 use std::collections::BTreeMap;
 
 use rushkv_types::frame::{FrameKind, split_frame, take_value};
-use rushkv_types::{Address, ClusterVersions, Instant, NodeVersions, WallTime};
+use rushkv_types::{Address, ClusterVersions, FeatureVersion, Instant, NodeVersions, WallTime};
 
 use super::Consensus;
+use super::durability::DurableLog;
 use super::raft::{Content, Entry, Message};
 use super::wire::{Body, Envelope};
 use crate::state::{AdminAction, Command};
@@ -36,7 +37,8 @@ impl Consensus {
     }
 
     pub(super) fn get_own_versions(&self) -> NodeVersions {
-        NodeVersions { supported: self.settings.max_feature_version, stored: self.log.get_stored_version() }
+        let stored = self.log.as_ref().map_or(FeatureVersion::V0, DurableLog::get_stored_version);
+        NodeVersions { supported: self.settings.max_feature_version, stored }
     }
 
     /// Returns the versions of a new cluster.

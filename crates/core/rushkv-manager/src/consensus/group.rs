@@ -48,6 +48,9 @@ impl Consensus {
         now: Instant,
     ) -> Result<(), String> {
         assert!(self.get_state().group.is_none(), "the group exists");
+        if self.log.is_none() {
+            return Err(format!("manager {} cannot read its state", self.settings.address));
+        }
         let others = self.list_configured_addresses();
         let quarantine_end = self.get_quarantine_end();
         let is_confirmed = |address: &&Address| {

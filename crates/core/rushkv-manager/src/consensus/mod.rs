@@ -11,6 +11,7 @@ mod group;
 mod lag;
 mod peers;
 mod raft;
+mod unreadable_state;
 mod verification;
 mod wire;
 
@@ -20,7 +21,7 @@ use std::sync::Arc;
 use rushkv_log::BatchNumber;
 use rushkv_types::driver::{Host, JobOutput};
 use rushkv_types::frame::{FrameError, take_value};
-use rushkv_types::storage::{Disk, StorageResult};
+use rushkv_types::storage::{Disk, StorageError, StorageResult};
 use rushkv_types::{Duration, Instant, Random};
 
 use crate::ManagerSettings;
@@ -30,6 +31,7 @@ use durability::DurableLog;
 use lag::EntryAges;
 use peers::Peers;
 use raft::{Content, ELECTION_TICKS, Image, LogPoint, MAX_ELECTION_TICKS, Message, Raft};
+use unreadable_state::{OpenResult, UnreadableState};
 use verification::Verification;
 use wire::{Body, Envelope};
 
@@ -66,7 +68,9 @@ pub struct Consensus {
     settings: ManagerSettings,
     random: Random,
     raft: Raft,
-    log: DurableLog,
+    /// Absent while the stored state is unreadable.
+    log: Option<DurableLog>,
+    unreadable_state: UnreadableState,
     pending_writes: VecDeque<PendingWrite>,
     /// Messages that wait until their batch is confirmed.
     held_messages: VecDeque<(BatchNumber, Message)>,
@@ -92,20 +96,33 @@ pub struct Consensus {
 impl Consensus {
     /// Recovers from `disk`.
     pub fn open(settings: ManagerSettings, disk: &dyn Disk, mut random: Random) -> StorageResult<Self> {
-        let (log, image) = DurableLog::open(disk, &settings, &mut random)?;
+        match DurableLog::open(disk, &settings, &mut random) {
+            Ok((log, image)) => Ok(Self::new(settings, Some(log), image, random)),
+            Err(StorageError::DamagedTable(message)) => {
+                tracing::error!(
+                    "{message}; casting no vote until the state is readable or the group replaces it"
+                );
+                Ok(Self::new(settings, None, Image::default(), random))
+            }
+            Err(error) => Err(error),
+        }
+    }
+
+    fn new(settings: ManagerSettings, log: Option<DurableLog>, image: Image, mut random: Random) -> Self {
         let lifetime = get_tick(&settings) * MESSAGE_LIFETIME_TICKS;
         let peers = Peers::new(settings.address.clone(), random.draw_u64() | 1, lifetime);
         let (image, verification) = match image.state.group {
             Some(_) => (image, Verification::RESTARTED),
             None => (build_empty_image(&mut random), Verification::NEW),
         };
-        Ok(Self {
+        Self {
             durable_term: image.hard_state.term,
             is_durable_log_damaged: image.is_damaged,
             raft: Raft::new(image, get_tick(&settings), Random::new(random.draw_u64())),
             settings,
             random,
             log,
+            unreadable_state: UnreadableState::default(),
             pending_writes: VecDeque::new(),
             held_messages: VecDeque::new(),
             entry_ages: EntryAges::default(),
@@ -118,7 +135,7 @@ impl Consensus {
             reach: Reach::default(),
             transfer_term: 0,
             next_campaign_at: Instant::ZERO,
-        })
+        }
     }
 
     /// Returns the state as of the last applied entry.
@@ -227,7 +244,11 @@ impl Consensus {
 
     /// Processes the output of a job, or returns it if it belongs to another component.
     pub fn handle_job(&mut self, host: &mut dyn Host, output: JobOutput) -> StorageResult<Option<JobOutput>> {
-        self.log.handle_job(host, output)
+        match (output.downcast::<OpenResult>(), &mut self.log) {
+            (Ok(result), _) => self.handle_open_result(host, *result).map(|()| None),
+            (Err(output), Some(log)) => log.handle_job(host, output),
+            (Err(output), None) => Ok(Some(output)),
+        }
     }
 
     /// Runs the timers that are due. `reach` is what this manager has recently received from servers.
@@ -249,22 +270,27 @@ impl Consensus {
         now: Instant,
         effects: &mut Effects,
     ) -> Result<(), String> {
-        while let Some(write) = self.pending_writes.pop_front_if(|write| self.log.is_confirmed(write.batch)) {
+        let Some(log) = &mut self.log else {
+            self.retry_opening(host, now);
+            return Ok(());
+        };
+        while let Some(write) = self.pending_writes.pop_front_if(|write| log.is_confirmed(write.batch)) {
             (self.durable_term, self.is_durable_log_damaged) = (write.term, write.is_damaged);
             self.raft.record_sync(write.last_entry);
         }
         self.raft.send_new_entries(now);
         if let Some(record) = self.raft.log.take_record() {
-            self.log.append_record(&record);
+            log.append_record(&record);
             self.pending_writes.push_back(PendingWrite {
-                batch: self.log.get_last_batch(),
+                batch: log.get_last_batch(),
                 is_damaged: self.raft.log.is_damaged(),
                 term: self.raft.get_term(),
-                last_entry: self.get_last_entry(),
+                last_entry: self.raft.log.get_last(),
                 created_at: now,
                 commit_latency: None,
             });
         }
+        let last_batch = log.get_last_batch();
         for message in std::mem::take(&mut self.raft.outbox) {
             // A leader writes in parallel with its followers, and a candidate with its voters. It may lead before its term is
             // durable.
@@ -273,11 +299,12 @@ impl Consensus {
             {
                 self.send_message(host, message, now);
             } else {
-                self.held_messages.push_back((self.log.get_last_batch(), message));
+                self.held_messages.push_back((last_batch, message));
             }
         }
-        while let Some((_, message)) =
-            self.held_messages.pop_front_if(|(batch, _)| self.log.is_confirmed(*batch))
+        while let Some((_, message)) = self
+            .held_messages
+            .pop_front_if(|(batch, _)| self.log.as_ref().is_some_and(|log| log.is_confirmed(*batch)))
         {
             self.send_message(host, message, now);
         }
@@ -288,7 +315,9 @@ impl Consensus {
     /// Submits buffered writes, and returns the time of the next required turn.
     pub fn flush_writes(&mut self, host: &mut dyn Host) -> Instant {
         let version = self.get_state().map.get_versions().prepared;
-        let log_deadline = self.log.flush_records(host, version, || self.raft.log.build_image());
+        let flush_log =
+            |log: &mut DurableLog| log.flush_records(host, version, || self.raft.log.build_image());
+        let log_deadline = self.log.as_mut().map_or(Instant::NEVER, flush_log);
         log_deadline.min(self.raft.get_deadline()).min(self.next_tick_at).min(self.next_hello_at)
     }
 
@@ -337,7 +366,7 @@ impl Consensus {
             return self.raft.step_down(self.raft.get_term(), now);
         }
         let Some(oldest) = self.pending_writes.front_mut() else { return };
-        if self.log.is_confirmed(oldest.batch)
+        if self.log.as_ref().is_some_and(|log| log.is_confirmed(oldest.batch))
             || self.raft.log.get_hard_state().commit_index < oldest.last_entry.index
         {
             return;
@@ -374,7 +403,7 @@ impl Consensus {
             _ => self.verification.is_verified(),
         };
         let is_backlogged = self.held_messages.len() >= MAX_HELD_MESSAGE_COUNT
-            || self.log.get_unsynced_bytes() >= MAX_UNSYNCED_BYTES;
+            || self.log.as_ref().is_none_or(|log| log.get_unsynced_bytes() >= MAX_UNSYNCED_BYTES);
         if !is_permitted || is_backlogged || message.receiver != self.get_id() {
             return;
         }

@@ -7,8 +7,6 @@ use rushkv_types::storage::{Disk, StorageError, StorageResult};
 
 /// The contents of a file whose read fails, as with `EIO`.
 pub const UNREADABLE_CONTENTS: &[u8] = b"unreadable";
-/// Reads of a file with this suffix fail until the next sync of any file, which stands for the end of a disk outage.
-pub const OUTAGE_SUFFIX: &[u8] = b"disk outage";
 
 #[derive(Clone, Default)]
 pub struct MemoryDisk(pub RefCell<BTreeMap<String, Vec<u8>>>);
@@ -24,7 +22,7 @@ impl Disk for MemoryDisk {
 
     fn read_file(&self, name: &str) -> StorageResult<Vec<u8>> {
         match self.0.borrow().get(name) {
-            Some(bytes) if bytes == UNREADABLE_CONTENTS || bytes.ends_with(OUTAGE_SUFFIX) => {
+            Some(bytes) if bytes == UNREADABLE_CONTENTS => {
                 Err(StorageError::DamagedTable(format!("cannot read {name}")))
             }
             bytes => bytes.cloned().ok_or_else(|| build_missing_error(name)),
@@ -41,9 +39,6 @@ impl Disk for MemoryDisk {
     }
 
     fn sync_file(&self, _name: &str) -> StorageResult<()> {
-        for bytes in self.0.borrow_mut().values_mut().filter(|bytes| bytes.ends_with(OUTAGE_SUFFIX)) {
-            bytes.truncate(bytes.len() - OUTAGE_SUFFIX.len());
-        }
         Ok(())
     }
 

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use rushkv_manager::admin::{AdminReply, AdminRequest, RebuildOptions};
 use rushkv_types::{Epoch, PartitionId};
 
-use crate::disk::{MemoryDisk, OUTAGE_SUFFIX, UNREADABLE_CONTENTS};
+use crate::disk::{MemoryDisk, UNREADABLE_CONTENTS};
 use crate::group::{advance_epoch, assert_error, wait_for_voters};
 use crate::harness::{Cluster, ManagerNode};
 
@@ -215,45 +215,42 @@ fn manager_with_an_unreadable_file_rejoins() {
 }
 
 #[test]
-fn transient_read_error_of_all_managers_loses_no_state() {
-    for prefix in ["manager-state", "log-"] {
-        let mut cluster = Cluster::create(5, 3, 3, 4);
-        let epoch = advance_epoch(&mut cluster);
-        for index in 0..3 {
-            let files = cluster.managers[index].disk.0.get_mut();
-            for (_, bytes) in files.iter_mut().filter(|(name, _)| name.starts_with(prefix)) {
-                bytes.extend_from_slice(OUTAGE_SUFFIX);
+fn read_errors_of_a_majority_lose_no_state() {
+    for (manager_count, affected_count) in [(1, 1), (3, 2), (3, 3), (5, 3)] {
+        for (prefix, contents) in [
+            ("manager-state", UNREADABLE_CONTENTS),
+            ("log-", UNREADABLE_CONTENTS),
+            ("manager-state", b"garbled"),
+        ] {
+            let mut cluster = Cluster::create(5, manager_count, 3, 4);
+            let epoch = advance_epoch(&mut cluster);
+            let disks: Vec<_> = cluster.managers.iter().map(|manager| manager.disk.clone()).collect();
+            for index in 0..affected_count {
+                let files = cluster.managers[index].disk.0.get_mut().iter_mut();
+                files
+                    .filter(|(name, _)| name.starts_with(prefix))
+                    .for_each(|(_, bytes)| *bytes = contents.to_vec());
             }
-            cluster.start_manager(index);
-            assert!(!cluster.managers[index].disk.0.get_mut().contains_key("manager-state.damaged"));
+            let unreadable_disks: Vec<_> =
+                cluster.managers.iter().map(|manager| manager.disk.clone()).collect();
+            // A second start must change nothing either.
+            for _ in 0..2 {
+                (0..affected_count).for_each(|index| cluster.start_manager(index));
+                cluster.run_for(6_000);
+            }
+            assert_eq!(cluster.find_leader(), None);
+            for index in 0..affected_count {
+                assert!(
+                    cluster.managers[index].disk.0 == unreadable_disks[index].0,
+                    "manager {index} changed its files"
+                );
+                cluster.managers[index].disk = disks[index].clone();
+            }
+            cluster.wait_until(5_000, "a leader is elected", |cluster| cluster.find_leader().is_some());
+            wait_for_voters(&mut cluster, manager_count);
+            assert_eq!(cluster.get_configuration(PartitionId(0)).epoch, epoch);
         }
-        wait_for_followers(&mut cluster);
-        assert_eq!(cluster.get_configuration(PartitionId(0)).epoch, epoch);
     }
-}
-
-#[test]
-#[should_panic(expected = "no leader after the files became readable")]
-fn known_issue_repeated_read_errors_of_a_majority_discard_its_state() {
-    let mut cluster = Cluster::create(5, 3, 3, 4);
-    for index in 0..2 {
-        let files = cluster.managers[index].disk.0.get_mut();
-        let contents = files.insert("manager-state".to_owned(), UNREADABLE_CONTENTS.to_vec()).unwrap();
-        cluster.start_manager(index);
-        let files = cluster.managers[index].disk.0.get_mut();
-        *files.values_mut().find(|bytes| *bytes == UNREADABLE_CONTENTS).unwrap() = contents;
-        cluster.start_manager(index);
-    }
-    cluster.run_for(10_000);
-    assert!(cluster.find_leader().is_some(), "no leader after the files became readable");
-}
-
-#[test]
-#[should_panic(expected = "cannot read manager-state")]
-fn sole_manager_with_an_unreadable_file_does_not_start() {
-    let mut cluster = Cluster::create(5, 1, 3, 4);
-    cluster.managers[0].disk.0.get_mut().insert("manager-state".to_owned(), UNREADABLE_CONTENTS.to_vec());
-    cluster.start_manager(0);
 }
 
 #[test]
