@@ -63,7 +63,9 @@ class Cluster(DevCluster):
         ids = [str(each["id"]) for each in partitions if pattern.match(each.get("problem", ""))]
         if ids:
             print(f"{get_time():.3f} operator: accepting single logs of {len(ids)} partitions", flush=True)
-            self.try_admin("recover", "--accept-data-loss", "--partitions", ",".join(ids))
+            arguments = ("recover", "--partitions", ",".join(ids))
+            if match := re.search(r"--plan (\w+)", self.try_admin(*arguments).stdout):
+                self.try_admin(*arguments, "--accept-data-loss", "--plan", match[1])
 
     def verify_members(self) -> None:
         """Waits for three members in every partition, and compares their digests."""

@@ -6,7 +6,7 @@ use rushkv_types::control::{FromManager, Heartbeat, ManagerReply, ManagerRequest
 use rushkv_types::driver::{FrameLane, Host, JobLane};
 use rushkv_types::extension::Extensions;
 use rushkv_types::frame::{FrameKind, encode_frame};
-use rushkv_types::{Address, Duration, Epoch, Instant, Member, PartitionId, StoreId, StoreInfo};
+use rushkv_types::{Address, Duration, Epoch, Instant, Member, PartitionId, StoreId, StoreInfo, StoreState};
 
 use crate::ManagerSettings;
 use crate::admin::{ClusterStatus, LearnerProgress, PendingRequests, ServiceTimes, build_status};
@@ -163,7 +163,10 @@ impl Leader {
             let members = state.map.stores.values().map(|record| record.member);
             let working_members = members.filter(|member| self.liveness.is_working(*member, now)).collect();
             let release = Release { store: sender.store, working_members, reply_address, request_id };
-            if state.permits_release(&release) {
+            // A forced recovery may have ignored a removed store, which then has the only copy of some writes.
+            let is_removed =
+                state.map.stores.get(&sender.store).is_some_and(|record| record.state == StoreState::Removed);
+            if !is_removed && state.permits_release(&release) {
                 consensus.propose_command(host, &Command::Release(release));
             }
             return;

@@ -23,8 +23,6 @@ const SATURATION_HOLD_PERIOD: Duration = Duration::from_secs(2);
 const MAX_SATURATION_PERIOD: Duration = Duration::from_secs(45);
 /// A recovery with data loss ignores the log of a stopped server, so a short absence timeout must not declare it stopped.
 const MIN_STOPPED_SILENCE: Duration = Duration::from_secs(1);
-/// A store that has been absent for less than this may only be paused or restarting.
-pub const PAUSE_TIMEOUT: Duration = Duration::from_secs(30);
 const SUSPECT_LIST_LIFETIME: Duration = Duration::from_millis(25);
 /// Faults within this time of the previous one count as the same fault.
 const FAULT_MERGE_WINDOW: Duration = Duration::from_secs(1);
@@ -82,8 +80,6 @@ pub struct StoreView {
     pub availability: Availability,
     /// The current incarnation has sent a heartbeat within the absence timeout.
     pub is_up: bool,
-    /// Some incarnation has sent a heartbeat to this leader.
-    pub has_sent_heartbeat: bool,
     /// How long the store has not been both up and fit.
     pub absence: Duration,
     /// How much longer the store must work until it is [`Availability::Stable`].
@@ -115,18 +111,8 @@ impl StoreView {
 
     /// Returns the log position that the store reports for `partition`, fit or not.
     pub fn find_reported_position(&self, partition: PartitionId) -> Option<&ReplicaPosition> {
-        self.find_recent_position(partition).filter(|_| self.is_up)
-    }
-
-    /// Returns the log position for `partition` in the latest heartbeat, if the store is up or may be paused.
-    pub fn find_recent_position(&self, partition: PartitionId) -> Option<&ReplicaPosition> {
         let index = self.positions.binary_search_by_key(&partition, |position| position.partition).ok()?;
-        (self.is_up || self.may_be_paused()).then(|| &self.positions[index])
-    }
-
-    /// Returns whether the store is not up, and has been absent for less than [`PAUSE_TIMEOUT`].
-    pub fn may_be_paused(&self) -> bool {
-        !self.is_up && self.absence < PAUSE_TIMEOUT
+        self.is_up.then(|| &self.positions[index])
     }
 
     /// Returns the entry that precedes the log of the store's log replica of `partition`.
@@ -478,7 +464,6 @@ impl Liveness {
                 StoreView {
                     availability,
                     is_up,
-                    has_sent_heartbeat: activity.heard_at.is_some(),
                     absence,
                     stable_in: activity.stable_at - now,
                     positions_revision: is_running.then_some(if is_up {

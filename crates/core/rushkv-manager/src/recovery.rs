@@ -14,7 +14,7 @@ use std::collections::BTreeMap;
 use rushkv_types::control::ReplicaPosition;
 use rushkv_types::{Configuration, Duration, EntryId, Member, PartitionId, StoreId};
 
-use crate::liveness::{PAUSE_TIMEOUT, StoreView};
+use crate::liveness::StoreView;
 use crate::state::{ForcedRecovery, Recovery};
 use crate::view::{ClusterView, FindPosition};
 
@@ -24,6 +24,8 @@ const STARTING_WITNESS_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// How long two witnesses wait for a verified member that works.
 const ADMISSION_TIMEOUT: Duration = Duration::from_secs(2);
+
+const IGNORE_ADVICE: &str = "or stop it and `rushkv admin remove` it to ignore its data";
 
 /// The state of one partition, with respect to recovery.
 #[derive(Debug, PartialEq, Eq)]
@@ -200,12 +202,6 @@ fn may_be_complete(view: &ClusterView, recovery: &Recovery) -> bool {
 pub fn check_faulty_stores(view: &ClusterView, recovery: &Recovery) -> Result<(), String> {
     let (map, partition) = (&view.state.map, recovery.partition);
     let configuration = &map.partitions[partition];
-    let needs_log_replica =
-        view.iter_positions(partition, StoreView::find_reported_position).any(|(member, position)| {
-            let is_joined =
-                member == recovery.primary && position.get_last_usable_entry() < recovery.last_entry;
-            position.stored_entry.is_some() && (is_joined || position.last_entry > recovery.last_entry)
-        });
     for record in map.stores.values().filter(|record| map.is_current(record.member)) {
         let store = &view.stores[&record.member.store];
         let is_member = || configuration.iter_full_members().any(|member| member == record.member);
@@ -214,15 +210,10 @@ pub fn check_faulty_stores(view: &ClusterView, recovery: &Recovery) -> Result<()
         } else if store.is_quarantined && !may_be_complete(view, recovery) {
             "has a damaged table, but may hold later writes; delete its file log/damaged (rename it to log/salvage if a \
              table is missing or truncated for good) and restart it"
-        } else if needs_log_replica
-            && store.find_reported_position(partition).is_some()
-            && !store.log_suffixes.contains_key(&partition)
-        {
-            "runs an earlier release, which cannot join a log replica to a full copy; upgrade it"
         } else {
             continue;
         };
-        return Err(format!("server {} {advice}, or stop it to ignore its data", record.info.client_address));
+        return Err(format!("server {} {advice}, {IGNORE_ADVICE}", record.info.client_address));
     }
     Ok(())
 }
@@ -236,9 +227,7 @@ pub fn check_latest_log(view: &ClusterView, recovery: &Recovery) -> Result<(), S
         let is_outdated = |revision| revision < view.state.get_partition_revision(partition);
         if store.positions_revision.is_some_and(is_outdated) || store.unsynced_partitions.contains(&partition)
         {
-            return Err(format!(
-                "server {address} has not reported its logs yet; retry, or stop it to ignore them"
-            ));
+            return Err(format!("server {address} has not reported its logs yet; retry, {IGNORE_ADVICE}"));
         }
         let Some(position) = store.find_reported_position(partition) else { continue };
         let full_copy =
@@ -247,43 +236,29 @@ pub fn check_latest_log(view: &ClusterView, recovery: &Recovery) -> Result<(), S
             let address =
                 view.state.get_address(full_copy.filter(|_| !store.is_unfit).unwrap_or(record.member.store));
             return Err(format!(
-                "server {address} has a later log of partition {partition} but is unfit; repair it, or stop it to \
-                 ignore that log"
+                "server {address} has a later log of partition {partition} but is unfit; repair it, {IGNORE_ADVICE}"
             ));
         }
     }
     Ok(())
 }
 
-/// Fails if a server that may only be paused may have a later log than the one that `recovery` uses. An earlier reply,
-/// also of another leader, may have announced a recovery from that log.
-pub fn check_paused_stores(view: &ClusterView, recovery: &Recovery) -> Result<(), String> {
-    let (map, partition) = (&view.state.map, recovery.partition);
-    let later_stores =
-        view.iter_positions(partition, StoreView::find_recent_position).filter_map(|(member, position)| {
-            let full_copy = find_full_copy(view, member.store, partition, StoreView::find_recent_position);
-            (get_recoverable_entry(position, full_copy) > recovery.last_entry)
-                .then(|| full_copy.into_iter().chain([member.store]))
-        });
-    let has_unknown_log = |store: &StoreId| {
-        let store_view = &view.stores[store];
-        match map.partitions[partition].iter_members().find(|member| member.store == *store) {
-            // No recovery is announced from the log of a verified member.
-            Some(member) => !map.is_current(member) && store_view.find_recent_position(partition).is_none(),
-            None => !store_view.has_sent_heartbeat && !may_be_complete(view, recovery),
-        }
+/// Returns the stores that do not answer, are not gone, and may have a later log than the one that `recovery` uses.
+/// Unless that log may be complete, the outdated replica of any former member can be later.
+pub fn list_silent_holders(view: &ClusterView, recovery: &Recovery) -> Vec<StoreId> {
+    let (state, partition) = (&view.state, recovery.partition);
+    let (configuration, former_members) =
+        (&state.map.partitions[partition], state.former_members.get(&partition));
+    let is_any_log_relevant = !may_be_complete(view, recovery);
+    let may_have_later_log = |store: &StoreId| {
+        is_any_log_relevant
+            || configuration.contains_store(*store)
+            || configuration.targets.contains(store)
+            || former_members.is_some_and(|stores| stores.contains(store))
     };
-    let may_return =
-        |store: &StoreId| view.stores[store].may_be_paused() && map.get_current_member(*store).is_some();
-    let unknown_stores = map.stores.keys().copied().filter(may_return).filter(has_unknown_log);
-    match later_stores.flatten().filter(may_return).chain(unknown_stores).next() {
-        Some(store) => Err(format!(
-            "server {} may have a later log of partition {partition}, and this manager leader has missed it for less \
-             than {PAUSE_TIMEOUT:?}; start it, `rushkv admin remove` it if its disk is lost, or retry",
-            view.state.get_address(store)
-        )),
-        None => Ok(()),
-    }
+    let is_silent =
+        |store: &StoreId| !view.stores[store].is_up && state.map.get_current_member(*store).is_some();
+    state.map.stores.keys().copied().filter(is_silent).filter(may_have_later_log).collect()
 }
 
 /// Ranks logs by their last entry. Ties go to a full replica, to a fit store, and then to the former primary, which keeps the cluster

@@ -261,6 +261,15 @@ impl Cluster {
         Ok(stdout.into_owned())
     }
 
+    /// Runs `admin recover` with `arguments`, and confirms the plan that it prints.
+    pub fn accept_data_loss(&self, arguments: &[&str]) -> Result<String> {
+        let preview = self.run_admin(&[&["recover", "--json"], arguments].concat())?;
+        let reply: serde_json::Value = serde_json::from_str(&preview)?;
+        let plan_id =
+            reply["plan"].as_str().with_context(|| format!("the preview has no plan id: {preview}"))?;
+        self.run_admin(&[&["recover", "--accept-data-loss", "--plan", plan_id], arguments].concat())
+    }
+
     /// Returns the result of `admin status`.
     pub fn fetch_status(&self) -> Result<ClusterStatus> {
         let output = self.run_admin(&["status", "--json"])?;

@@ -233,7 +233,7 @@ impl Injection<'_> {
         if ids.is_empty() {
             return Ok(());
         }
-        let arguments = ["recover", "--accept-data-loss", "--partitions", &ids.join(",")];
-        wait_until(HEALING_TIMEOUT, || self.cluster.run_admin(&arguments)).map(drop)
+        let arguments = ["--partitions", &ids.join(",")];
+        wait_until(HEALING_TIMEOUT, || self.cluster.accept_data_loss(&arguments)).map(drop)
     }
 }

@@ -11,7 +11,7 @@ use crate::plan::{LinkDirection, Outage, OutageKind, Plan, StopKind, Target};
 use crate::report::{Violation, ViolationKind};
 use crate::simulation::Simulation;
 
-/// The time within which the managers must accept the command. They wait 3 s for an absent member.
+/// The time within which the managers must accept the command.
 const RECOVERY_DEADLINE: Time = 10 * SECOND;
 /// Exceeds the timeout of every client.
 const DRAIN_DEADLINE: Time = 20 * SECOND;
@@ -51,7 +51,6 @@ impl Simulation {
     /// logged its appointment.
     pub fn accept_data_loss(&mut self, partition: PartitionId) -> Result<(), Violation> {
         self.is_data_loss_permitted = true;
-        let request = AdminRequest::Recover { partitions: vec![partition], accept_data_loss: true };
         let deadline = self.world.now + RECOVERY_DEADLINE;
         let mut result: Result<AdminReply, String> = Err("no request was sent".to_owned());
         while !self.has_synced_primary(&self.cluster.map.partitions[partition], partition) {
@@ -59,10 +58,51 @@ impl Simulation {
                 let message = format!("admin recover appointed no primary; the last result is {result:?}");
                 return Err(Violation::new(ViolationKind::Availability, Some(partition), message));
             }
-            result = self.execute_admin_request(&request)?;
+            result = self.force_recovery(vec![partition])?;
             self.run_until(self.world.now + LOAD_DURATION)?;
         }
         self.is_data_loss_permitted = false;
+        Ok(())
+    }
+
+    /// Previews the recovery of `partitions`, and confirms it. The silent servers that prevent it are removed for its
+    /// duration, so they return with their disks.
+    pub(crate) fn force_recovery(
+        &mut self,
+        partitions: Vec<PartitionId>,
+    ) -> Result<Result<AdminReply, String>, Violation> {
+        let preview = AdminRequest::Recover { partitions: partitions.clone(), accept_data_loss: false };
+        let mut result = self.execute_admin_request(&preview)?;
+        let mut removed_servers = Vec::new();
+        if let Ok(AdminReply::Recovery { silent_servers, plan: None, .. }) = result.clone() {
+            removed_servers = silent_servers;
+            for server in removed_servers.iter().cloned() {
+                self.repeat_admin_request(&AdminRequest::Remove { server })?;
+            }
+            result = self.execute_admin_request(&preview)?;
+        }
+        if let Ok(AdminReply::Recovery { plan: Some(plan), .. }) = result {
+            result = self.execute_admin_request(&AdminRequest::ConfirmRecovery { partitions, plan })?;
+        }
+        for server in removed_servers {
+            self.repeat_admin_request(&AdminRequest::Activate { server })?;
+        }
+        Ok(result)
+    }
+
+    /// Repeats `request` until the managers answer it.
+    fn repeat_admin_request(&mut self, request: &AdminRequest) -> Result<(), Violation> {
+        let deadline = self.world.now + RECOVERY_DEADLINE;
+        while let Err(error) = self.execute_admin_request(request)? {
+            if self.world.now >= deadline {
+                return Err(Violation::new(
+                    ViolationKind::Availability,
+                    None,
+                    format!("{request:?} failed: {error}"),
+                ));
+            }
+            self.run_until(self.world.now + LOAD_DURATION)?;
+        }
         Ok(())
     }
 

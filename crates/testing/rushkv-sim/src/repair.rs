@@ -88,11 +88,11 @@ impl Simulation {
         let list_state =
             |&partition| (self.oracles.list_commits(partition), self.has_intact_member(partition));
         let states: Vec<_> = partitions.iter().map(list_state).collect();
-        let request = AdminRequest::Recover { partitions, accept_data_loss: true };
-        let announcements = match self.execute_admin_request(&request)? {
-            Ok(AdminReply::Recovery { is_applied: true, partitions }) => partitions,
+        let announcements = match self.force_recovery(partitions.clone())? {
+            Ok(AdminReply::Recovery { is_applied: true, partitions, .. }) => partitions,
             result => {
-                let message = format!("{request:?} returned {result:?} directly after its preview");
+                let message =
+                    format!("the recovery of {partitions:?} returned {result:?} directly after its preview");
                 return Err(Violation::new(ViolationKind::Convergence, None, message));
             }
         };

@@ -90,6 +90,9 @@ enum AdminCommand {
         /// Performs the recovery. Acknowledged writes may be lost.
         #[arg(long)]
         accept_data_loss: bool,
+        /// With --accept-data-loss: the id that the preview has printed. A recovery that would lose other writes is refused.
+        #[arg(long, value_name = "ID", requires = "accept_data_loss", conflicts_with = "managers")]
+        plan: Option<String>,
         /// The partitions to recover. The default is all that cannot recover by themselves.
         #[arg(long, value_name = "ID,...", value_delimiter = ',')]
         partitions: Vec<PartitionId>,
@@ -182,6 +185,9 @@ async fn run_subcommand(client: &AdminClient, command: AdminCommand, is_json: bo
             partition_count,
             accept_data_loss,
         }),
+        AdminCommand::Recover { plan: Some(plan), partitions, .. } => {
+            AdminRequest::ConfirmRecovery { partitions, plan }
+        }
         AdminCommand::Recover { accept_data_loss, partitions, .. } => {
             AdminRequest::Recover { partitions, accept_data_loss }
         }

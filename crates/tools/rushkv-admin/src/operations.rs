@@ -136,7 +136,9 @@ pub fn print_reply(reply: &AdminReply, is_json: bool) -> anyhow::Result<()> {
         _ if is_json => serde_json::to_string(reply)?,
         AdminReply::Done { message } => message.clone(),
         AdminReply::Plan { is_paused, moves } => format_plan(*is_paused, moves)?,
-        AdminReply::Recovery { is_applied, partitions } => format_recovery(*is_applied, partitions)?,
+        AdminReply::Recovery { is_applied, partitions, plan, silent_servers } => {
+            format_recovery(*is_applied, partitions, plan.as_deref(), silent_servers)?
+        }
         reply => bail!("unexpected reply: {reply:?}"),
     })
 }
@@ -195,7 +197,12 @@ fn format_plan(is_paused: bool, moves: &[PlannedMove]) -> anyhow::Result<String>
     Ok(text)
 }
 
-fn format_recovery(is_applied: bool, partitions: &[PartitionRecovery]) -> anyhow::Result<String> {
+fn format_recovery(
+    is_applied: bool,
+    partitions: &[PartitionRecovery],
+    plan_id: Option<&str>,
+    silent_servers: &[String],
+) -> anyhow::Result<String> {
     let mut text = String::new();
     for PartitionRecovery {
         partition,
@@ -223,8 +230,19 @@ fn format_recovery(is_applied: bool, partitions: &[PartitionRecovery]) -> anyhow
     match (partitions.len(), is_applied) {
         (0, _) => write!(text, "no partition needs this recovery")?,
         (count, true) => write!(text, "recovered {count} partitions")?,
+        (_, false) if !silent_servers.is_empty() => write!(
+            text,
+            "nothing was changed; these servers may have later logs, so start each, or `rushkv admin remove` it if \
+             its disk is lost: {}",
+            silent_servers.join(", ")
+        )?,
         (count, false) => {
-            write!(text, "nothing was changed; add --accept-data-loss to recover {count} partitions")?
+            // Managers of release 0.3.0 send no plan id.
+            let plan_option = plan_id.map(|id| format!(" --plan {id}")).unwrap_or_default();
+            write!(
+                text,
+                "nothing was changed; add --accept-data-loss{plan_option} to recover {count} partitions"
+            )?
         }
     }
     Ok(text)

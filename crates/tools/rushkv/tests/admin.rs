@@ -157,7 +157,7 @@ fn recovery_promotes_an_evicted_replica_only_when_the_loss_is_accepted() {
     };
     wait_until(TIMEOUT, wait_for_preview).unwrap();
     assert!(cluster.run_admin(&["status"]).unwrap().contains("--accept-data-loss"));
-    cluster.run_admin(&["recover", "--accept-data-loss"]).unwrap();
+    cluster.accept_data_loss(&[]).unwrap();
     cluster.wait_until_healthy(TIMEOUT).unwrap();
     cluster.run_admin(&["verify"]).unwrap();
     assert_eq!(count_keys(&address), KEY_COUNT);

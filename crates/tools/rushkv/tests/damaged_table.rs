@@ -318,6 +318,20 @@ fn data_loss_is_refused_while_the_last_copy_is_in_quarantine() {
         Ok(())
     };
     wait_until(TIMEOUT, require_refusal).unwrap();
-    cluster.kill_nodes(&[DAMAGED_SERVER]).unwrap();
-    wait_until(TIMEOUT, || cluster.run_admin(&["recover", "--accept-data-loss"])).unwrap();
+    cluster.run_admin(&["remove", &cluster.get_node(DAMAGED_SERVER).address]).unwrap();
+    wait_until(TIMEOUT, || cluster.accept_data_loss(&[])).unwrap();
+    let require_service = || {
+        ensure!(
+            cluster.fetch_status()?.partitions.iter().all(|partition| partition.is_serving),
+            "not serving"
+        );
+        Ok(())
+    };
+    wait_until(TIMEOUT, require_service).unwrap();
+    // The quarantine asks for its release every 200 ms.
+    std::thread::sleep(Duration::from_secs(1));
+    assert!(
+        cluster.get_node(DAMAGED_SERVER).data_dir.join("log/damaged").exists(),
+        "the last copy is released"
+    );
 }

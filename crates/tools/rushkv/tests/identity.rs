@@ -186,7 +186,7 @@ fn old_directory_beside_empty_ones_waits_for_the_operator() {
         Ok(())
     })
     .unwrap();
-    wait_until(TIMEOUT, || cluster.run_admin(&["recover", "--accept-data-loss"])).unwrap();
+    wait_until(TIMEOUT, || cluster.accept_data_loss(&[])).unwrap();
     cluster.wait_until_healthy(TIMEOUT).unwrap();
     assert_values(&proxy, "old");
 }

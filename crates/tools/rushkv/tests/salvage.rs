@@ -186,7 +186,7 @@ fn last_copy_without_a_table_keeps_exactly_its_complete_partitions() {
         Ok(())
     };
     wait_until(TIMEOUT, require_reported_loss).unwrap();
-    wait_until(TIMEOUT, || cluster.run_admin(&["recover", "--accept-data-loss"])).unwrap();
+    wait_until(TIMEOUT, || cluster.accept_data_loss(&[])).unwrap();
     wait_until(TIMEOUT, || cluster.wait_until_healthy(TIMEOUT).and_then(|_| cluster.run_admin(&["verify"])))
         .unwrap();
 

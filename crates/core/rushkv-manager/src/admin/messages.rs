@@ -41,8 +41,15 @@ pub enum AdminRequest {
     Recover {
         /// The partitions; empty selects all that cannot recover.
         partitions: Vec<PartitionId>,
-        /// Performs the recovery instead of only describing it.
+        /// Must be false. Only [`AdminRequest::ConfirmRecovery`] performs the recovery.
         accept_data_loss: bool,
+    },
+    /// Performs the recovery that [`AdminRequest::Recover`] has described, unless it would now keep other entries.
+    ConfirmRecovery {
+        /// The partitions of the preview's request.
+        partitions: Vec<PartitionId>,
+        /// The plan id of the preview.
+        plan: String,
     },
     /// Rebuilds the managers' state from the servers, when no manager leads.
     RecoverManagers(RebuildOptions),
@@ -108,6 +115,12 @@ pub enum AdminReply {
         is_applied: bool,
         /// One element per partition.
         partitions: Vec<PartitionRecovery>,
+        /// In a preview that can be confirmed, the id for [`AdminRequest::ConfirmRecovery`].
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        plan: Option<String>,
+        /// The servers that may have a later log. The recovery is refused until each answers or is removed.
+        #[serde(default, skip_serializing_if = "Vec::is_empty")]
+        silent_servers: Vec<Address>,
     },
 }
 

@@ -1,5 +1,6 @@
 //! Administrative requests: their JSON types, and how managers answer them.
 
+mod forced_recovery;
 mod health;
 mod leaderless;
 mod managers;

@@ -4,23 +4,20 @@ use std::collections::BTreeMap;
 
 use rushkv_types::control::ManagerReply;
 use rushkv_types::driver::{FrameLane, Host};
-use rushkv_types::{Address, Duration, Instant, PartitionId, REPLICA_COUNT, StoreRecord, StoreState};
+use rushkv_types::{Address, Instant, REPLICA_COUNT, StoreRecord, StoreState};
 
+use super::forced_recovery::{MISSING_PLAN_MESSAGE, confirm_recovery, preview_recovery};
 use super::managers::{confirm_manager_removal, describe_rebuild_refusal, plan_manager_removal};
 use super::status::{build_plan, build_status};
 use super::upgrade::{check_finalization, describe_finalization};
 use super::{AdminReply, AdminRequest, encode_reply_frame, parse_request};
 use crate::consensus::Consensus;
 use crate::leader::{JobResult, Leader, encode_server_frame};
-use crate::recovery::{Assessment, assess_partition, check_latest_log, check_paused_stores, plan_data_loss};
 use crate::state::{AdminAction, ClusterState, Command, ManagerChange};
 use crate::view::ClusterView;
 
 /// Further requests are dropped, and retransmitted by their servers.
 const MAX_PENDING_REQUEST_COUNT: usize = 16;
-
-/// A verified member must have been absent for this long before a recovery may override it.
-const MIN_ABSENCE_BEFORE_DATA_LOSS: Duration = Duration::from_secs(3);
 
 struct PendingRequest {
     reply_address: Address,
@@ -222,8 +219,10 @@ fn decide_request(view: &ClusterView, request: AdminRequest) -> Result<Decision,
             }
             set_state(record, StoreState::Removed)
         }
-        AdminRequest::Recover { partitions, accept_data_loss } => {
-            decide_recovery(view, partitions, accept_data_loss)?
+        AdminRequest::Recover { accept_data_loss: true, .. } => return Err(MISSING_PLAN_MESSAGE.to_owned()),
+        AdminRequest::Recover { partitions, .. } => Decision::Reply(preview_recovery(view, partitions)?),
+        AdminRequest::ConfirmRecovery { partitions, plan } => {
+            Decision::Apply(AdminAction::ForceRecoveries(confirm_recovery(view, partitions, &plan)?))
         }
         AdminRequest::Status => unreachable!("the caller answers status requests"),
     })
@@ -279,58 +278,6 @@ fn check_drain(view: &ClusterView, record: &StoreRecord) -> Result<(), String> {
         ));
     }
     Ok(())
-}
-
-fn decide_recovery(
-    view: &ClusterView,
-    mut partitions: Vec<PartitionId>,
-    accept_data_loss: bool,
-) -> Result<Decision, String> {
-    let map = &view.state.map;
-    let is_blocked =
-        |partition: &PartitionId| matches!(assess_partition(view, *partition), Assessment::Blocked(_));
-    let is_stuck = |partition: &PartitionId| {
-        let mut members = map.partitions[*partition].iter_full_members();
-        is_blocked(partition)
-            && members.all(|member| {
-                !map.is_current(member) || view.stores[&member.store].absence >= MIN_ABSENCE_BEFORE_DATA_LOSS
-            })
-    };
-    partitions.sort_unstable();
-    partitions.dedup();
-    if let Some(partition) = partitions.iter().find(|partition| partition.to_index() >= map.partitions.len())
-    {
-        return Err(format!(
-            "partition {partition} does not exist; the cluster has {}",
-            map.partitions.len()
-        ));
-    }
-    if let Some(partition) = partitions.iter().find(|partition| !is_stuck(partition)) {
-        return Err(format!(
-            "partition {partition} has, or just had, a member from which it can recover without loss"
-        ));
-    }
-    if partitions.is_empty() {
-        partitions = view.iter_partitions().filter(is_blocked).collect();
-        // A reply without such a partition would understate the loss, or claim that nothing is blocked.
-        if let Some(partition) = partitions.iter().find(|partition| !is_stuck(partition)) {
-            return Err(format!(
-                "partition {partition} is blocked, but this manager leader has missed one of its members for less than \
-                 {MIN_ABSENCE_BEFORE_DATA_LOSS:?}; retry"
-            ));
-        }
-    }
-    let plans = plan_data_loss(view, &partitions);
-    if plans.len() < partitions.len() {
-        return Err("no server is up and fit to become the primary".to_owned());
-    }
-    plans.iter().try_for_each(|plan| check_latest_log(view, &plan.recovery))?;
-    plans.iter().try_for_each(|plan| check_paused_stores(view, &plan.recovery))?;
-    if accept_data_loss && !plans.is_empty() {
-        return Ok(Decision::Apply(AdminAction::ForceRecoveries(plans)));
-    }
-    let partitions = plans.iter().map(|plan| view.state.describe_recovery(plan)).collect();
-    Ok(Decision::Reply(AdminReply::Recovery { is_applied: false, partitions }))
 }
 
 /// Returns the store with the given id or address. Of several at one address, the latest one is meant.

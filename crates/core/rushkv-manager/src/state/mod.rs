@@ -321,7 +321,12 @@ impl ClusterState {
                 plans.retain(|plan| self.is_recovery_applicable(&plan.recovery));
                 let partitions = plans.iter().map(|plan| self.describe_recovery(plan)).collect();
                 plans.into_iter().for_each(|plan| self.apply_data_loss(plan, effects));
-                return AdminReply::Recovery { is_applied: true, partitions };
+                return AdminReply::Recovery {
+                    is_applied: true,
+                    partitions,
+                    plan: None,
+                    silent_servers: Vec::new(),
+                };
             }
         };
         self.events.record_event(format!("operator: {message}"), None, effects);

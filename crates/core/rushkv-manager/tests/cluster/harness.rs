@@ -88,8 +88,6 @@ pub struct ServerNode {
     pub is_receive_blocked: bool,
     pub is_unfit: bool,
     pub withholds_positions: bool,
-    /// Makes the position that of a log replica. Like release 0.2.0, a scripted server describes its log no further.
-    pub stored_entry: Option<EntryId>,
     /// A manager to which the server sends nothing.
     pub unlisted_manager: Option<usize>,
     pub member: Member,
@@ -454,7 +452,7 @@ impl Cluster {
                 partition,
                 epoch: configuration.epoch,
                 last_entry,
-                stored_entry: server.stored_entry,
+                stored_entry: None,
                 is_damaged,
             })
         });

@@ -130,7 +130,7 @@ fn one_witness_needs_the_operator_when_the_others_came_back_empty() {
     cluster.wipe_server(first);
     restart_at_version(&mut cluster, second, 5, false);
     assert_no_recovery(&mut cluster);
-    cluster.run_admin(&AdminRequest::Recover { partitions: Vec::new(), accept_data_loss: true });
+    force_recovery(&mut cluster);
     wait_for_primary(&mut cluster, second);
     cluster.wait_until(1_000, "both replicas are replaced", |cluster| {
         let targets = cluster.get_configuration(PartitionId(0)).targets;
@@ -160,17 +160,15 @@ fn two_logs_below_the_recorded_commit_need_the_operator() {
 #[test]
 fn log_below_a_committed_entry_needs_the_operator() {
     let (mut cluster, [primary, first, second, _]) = create_cluster(7);
-    let recover =
-        |accept_data_loss| AdminRequest::Recover { partitions: vec![PartitionId(0)], accept_data_loss };
     assert!(propose_servers(&mut cluster, primary, &[primary, first]), "records version 10 as committed");
-    assert!(matches!(cluster.run_admin(&recover(true)), AdminReply::Error { .. }));
+    assert!(matches!(force_recovery(&mut cluster), AdminReply::Error { .. }));
     cluster.wipe_server(primary);
     restart_at_version(&mut cluster, first, 4, false);
     restart_at_version(&mut cluster, second, 7, false);
     assert_no_recovery(&mut cluster);
     assert!(cluster.fetch_status().partitions[0].problem.as_ref().unwrap().contains("--accept-data-loss"));
 
-    let AdminReply::Recovery { is_applied: false, partitions } = cluster.run_admin(&recover(false)) else {
+    let AdminReply::Recovery { is_applied: false, partitions, .. } = preview_recovery(&mut cluster) else {
         panic!("expected a preview");
     };
     assert_eq!(
@@ -178,7 +176,7 @@ fn log_below_a_committed_entry_needs_the_operator() {
         (Version(7), Version(10))
     );
     assert_no_recovery(&mut cluster);
-    assert!(matches!(cluster.run_admin(&recover(true)), AdminReply::Recovery { is_applied: true, .. }));
+    assert!(matches!(force_recovery(&mut cluster), AdminReply::Recovery { is_applied: true, .. }));
     let configuration = cluster.get_configuration(PartitionId(0));
     assert_eq!(configuration.primary, cluster.servers[second].member);
     assert_eq!(configuration.recovery_epoch, configuration.primary_epoch);
@@ -190,7 +188,6 @@ fn data_loss_is_refused_while_a_running_server_may_have_a_later_log() {
         [(true, false, false), (false, true, false), (false, false, true)]
     {
         let (mut cluster, [primary, first, second, _]) = create_cluster(7);
-        let recover = AdminRequest::Recover { partitions: vec![PartitionId(0)], accept_data_loss: true };
         assert!(propose_servers(&mut cluster, primary, &[primary, first]));
         cluster.wipe_server(primary);
         cluster.wipe_server(first);
@@ -199,7 +196,7 @@ fn data_loss_is_refused_while_a_running_server_may_have_a_later_log() {
         (server.is_receive_blocked, server.withholds_positions, server.is_unfit) =
             (is_unregistered, withholds_positions, is_unfit);
         cluster.run_for(5_000);
-        let reply = cluster.run_admin(&recover);
+        let reply = force_recovery(&mut cluster);
         let expected =
             format!("server client-{second} has {}", if is_unfit { "a later log" } else { "not reported" });
         assert!(
@@ -210,12 +207,12 @@ fn data_loss_is_refused_while_a_running_server_may_have_a_later_log() {
         let server = &mut cluster.servers[second];
         (server.is_receive_blocked, server.withholds_positions, server.is_unfit) = (false, false, false);
         cluster.run_for(1_000);
-        assert!(matches!(cluster.run_admin(&recover), AdminReply::Recovery { is_applied: true, .. }));
+        assert!(matches!(force_recovery(&mut cluster), AdminReply::Recovery { is_applied: true, .. }));
         assert_eq!(cluster.get_configuration(PartitionId(0)).primary, cluster.servers[second].member);
     }
 }
 
-/// Stops the server with the only log of partition 0, and asserts that a forced recovery is refused for 20 s.
+/// Stops the server with the only log of partition 0, and asserts that a forced recovery is refused for a minute.
 fn stop_only_copy(is_member: bool, has_new_leader: bool) -> (Cluster, usize) {
     let (mut cluster, [primary, first, second, spare]) = create_cluster(7);
     cluster.wipe_server(primary);
@@ -232,7 +229,7 @@ fn stop_only_copy(is_member: bool, has_new_leader: bool) -> (Cluster, usize) {
         cluster.managers[leader].manager = None;
         cluster.wait_until(5_000, "a leader is elected", |cluster| cluster.find_leader().is_some());
     }
-    for duration_ms in [1_200, 4_000, 15_000] {
+    for duration_ms in [1_200, 4_000, 15_000, 40_000] {
         cluster.run_for(duration_ms);
         let (reply, expected) = (force_recovery(&mut cluster), format!("server client-{server} may have"));
         assert!(
@@ -243,8 +240,27 @@ fn stop_only_copy(is_member: bool, has_new_leader: bool) -> (Cluster, usize) {
     (cluster, server)
 }
 
+fn preview_recovery(cluster: &mut Cluster) -> AdminReply {
+    cluster.run_admin(&AdminRequest::Recover { partitions: vec![PartitionId(0)], accept_data_loss: false })
+}
+
+fn fetch_plan_id(cluster: &mut Cluster) -> Option<String> {
+    if let AdminReply::Recovery { plan, .. } = preview_recovery(cluster) { plan } else { None }
+}
+
+fn confirm_recovery(cluster: &mut Cluster, plan: String) -> AdminReply {
+    cluster.run_admin(&AdminRequest::ConfirmRecovery { partitions: vec![PartitionId(0)], plan })
+}
+
+/// Confirms the current preview. If that has no plan id, the reply is the refusal.
 fn force_recovery(cluster: &mut Cluster) -> AdminReply {
-    cluster.run_admin(&AdminRequest::Recover { partitions: vec![PartitionId(0)], accept_data_loss: true })
+    let plan_id = fetch_plan_id(cluster).unwrap_or_default();
+    confirm_recovery(cluster, plan_id)
+}
+
+#[track_caller]
+fn assert_refusal(reply: &AdminReply, expected: &str) {
+    assert!(matches!(reply, AdminReply::Error { message } if message.contains(expected)), "{reply:?}");
 }
 
 #[test]
@@ -259,66 +275,57 @@ fn data_loss_is_refused_while_the_only_copy_is_paused() {
 }
 
 #[test]
-fn data_loss_is_accepted_after_the_removal_or_timeout_of_the_only_copy() {
-    for is_removed in [true, false] {
-        let (mut cluster, server) = stop_only_copy(true, false);
-        if is_removed {
-            cluster.run_admin(&AdminRequest::Remove { server: format!("client-{server}") });
-        } else {
-            cluster.run_for(10_000);
-        }
-        let reply = force_recovery(&mut cluster);
-        assert!(matches!(reply, AdminReply::Recovery { is_applied: true, .. }), "{reply:?}");
-    }
+fn data_loss_is_accepted_after_the_removal_of_the_only_copy() {
+    let (mut cluster, server) = stop_only_copy(true, false);
+    let (preview, server) = (preview_recovery(&mut cluster), format!("client-{server}"));
+    assert!(
+        matches!(&preview, AdminReply::Recovery { plan: None, silent_servers, .. } if *silent_servers == [server.clone()]),
+        "{preview:?}"
+    );
+    cluster.run_admin(&AdminRequest::Remove { server });
+    let reply = force_recovery(&mut cluster);
+    assert!(matches!(reply, AdminReply::Recovery { is_applied: true, .. }), "{reply:?}");
 }
 
 #[test]
-#[should_panic(expected = "the recovery ignores the log of its preview")]
-fn known_issue_forced_recovery_ignores_a_restarted_member_after_a_pause_of_30_s() {
+fn forced_recovery_is_refused_once_the_log_of_its_preview_is_silent_or_gone() {
     let (mut cluster, [primary, first, second, _]) = create_cluster(7);
     cluster.wipe_server(primary);
     cluster.wipe_server(first);
     restart_at_version(&mut cluster, second, 7, false);
     assert_no_recovery(&mut cluster);
-    let preview =
-        cluster.run_admin(&AdminRequest::Recover { partitions: Vec::new(), accept_data_loss: false });
-    assert!(
-        matches!(&preview, AdminReply::Recovery { partitions, .. } if partitions[0].last_version == Version(7)),
-        "{preview:?}"
-    );
+    let plan_id = fetch_plan_id(&mut cluster).expect("the preview has a plan id");
     cluster.servers[second].is_stopped = true;
     cluster.run_for(31_000);
-    let reply = force_recovery(&mut cluster);
-    assert!(
-        matches!(reply, AdminReply::Error { .. }),
-        "the recovery ignores the log of its preview: {reply:?}"
-    );
+    assert_refusal(&confirm_recovery(&mut cluster, plan_id.clone()), "may have a later log");
+    cluster.wipe_server(second);
+    cluster.run_for(3_000);
+    assert_refusal(&confirm_recovery(&mut cluster, plan_id), "differs from plan");
+    let unconfirmed = AdminRequest::Recover { partitions: Vec::new(), accept_data_loss: true };
+    assert_refusal(&cluster.run_admin(&unconfirmed), "needs --plan");
+    assert_eq!(cluster.get_configuration(PartitionId(0)).recovery_epoch, Epoch::NONE);
 }
 
 #[test]
-#[should_panic(expected = "the recovery ignores the paused primary")]
-fn known_issue_forced_recovery_ignores_a_verified_member_after_a_pause_of_3_s() {
+fn forced_recovery_is_refused_while_a_verified_member_is_paused() {
     let (mut cluster, [primary, first, second, _]) = create_cluster(7);
     cluster.wipe_server(first);
     cluster.wipe_server(second);
     cluster.servers[primary].is_stopped = true;
-    cluster.run_for(2_500);
-    let reply = force_recovery(&mut cluster);
-    assert!(matches!(reply, AdminReply::Error { .. }), "{reply:?}");
-    cluster.run_for(1_500);
-    let reply = force_recovery(&mut cluster);
-    assert!(matches!(reply, AdminReply::Error { .. }), "the recovery ignores the paused primary: {reply:?}");
+    for duration_ms in [2_500, 1_500, 60_000] {
+        cluster.run_for(duration_ms);
+        assert_refusal(&force_recovery(&mut cluster), &format!("client-{primary} may have a later log"));
+    }
 }
 
 #[test]
 fn data_loss_is_refused_while_an_unfit_member_runs() {
     let (mut cluster, [primary, first, second, _]) = create_cluster(7);
-    let recover = AdminRequest::Recover { partitions: vec![PartitionId(0)], accept_data_loss: true };
     cluster.servers[second].is_unfit = true;
     cluster.wipe_server(primary);
     cluster.wipe_server(first);
     cluster.run_for(15_000);
-    let reply = cluster.run_admin(&recover);
+    let reply = force_recovery(&mut cluster);
     let expected = format!("server client-{second} is a member but is unfit");
     assert!(matches!(&reply, AdminReply::Error { message } if message.starts_with(&expected)), "{reply:?}");
     let problem = cluster.fetch_status().partitions[0].problem.clone().unwrap();
@@ -327,29 +334,8 @@ fn data_loss_is_refused_while_an_unfit_member_runs() {
     cluster.servers[second].is_unfit = false;
     restart_at_version(&mut cluster, second, 7, false);
     cluster.run_for(1_000);
-    assert!(matches!(cluster.run_admin(&recover), AdminReply::Recovery { is_applied: true, .. }));
+    assert!(matches!(force_recovery(&mut cluster), AdminReply::Recovery { is_applied: true, .. }));
     assert_eq!(cluster.get_configuration(PartitionId(0)).primary, cluster.servers[second].member);
-}
-
-#[test]
-fn data_loss_is_refused_while_an_earlier_release_holds_a_later_log_replica() {
-    let (mut cluster, [primary, first, second, spare]) = create_cluster(7);
-    let recover = AdminRequest::Recover { partitions: vec![PartitionId(0)], accept_data_loss: true };
-    cluster.wipe_server(primary);
-    cluster.wipe_server(first);
-    restart_at_version(&mut cluster, second, 7, false);
-    restart_at_version(&mut cluster, spare, 9, false);
-    cluster.servers[spare].stored_entry = Some(EntryId::default());
-    cluster.run_for(5_000);
-    let reply = cluster.run_admin(&recover);
-    let expected = "runs an earlier release";
-    assert!(matches!(&reply, AdminReply::Error { message } if message.contains(expected)), "{reply:?}");
-    let problem = cluster.fetch_status().partitions[0].problem.clone().unwrap();
-    assert!(problem.contains(expected) && !problem.contains("--accept-data-loss"), "{problem}");
-
-    cluster.servers[spare].is_stopped = true;
-    cluster.run_for(2_000);
-    assert!(matches!(cluster.run_admin(&recover), AdminReply::Recovery { is_applied: true, .. }));
 }
 
 #[test]
@@ -362,9 +348,6 @@ fn new_leader_omits_no_blocked_partition_from_a_recovery() {
     cluster.managers[leader].manager = None;
     cluster.wait_until(5_000, "a leader is elected", |cluster| cluster.find_leader().is_some());
     let preview = AdminRequest::Recover { partitions: Vec::new(), accept_data_loss: false };
-    let reply = cluster.run_admin(&preview);
-    assert!(matches!(&reply, AdminReply::Error { message } if message.ends_with("retry")), "{reply:?}");
-    cluster.run_for(3_000);
     let reply = cluster.run_admin(&preview);
     assert!(matches!(&reply, AdminReply::Recovery { partitions, .. } if partitions.len() == 1), "{reply:?}");
 }

@@ -133,7 +133,7 @@ fn evicted_replica_is_never_promoted_automatically() {
 
         let request = AdminRequest::Recover { partitions: Vec::new(), accept_data_loss: false };
         let reply = script.execute_admin_request(&request);
-        let AdminReply::Recovery { is_applied: false, partitions } = &reply else { panic!("{reply:?}") };
+        let AdminReply::Recovery { is_applied: false, partitions, .. } = &reply else { panic!("{reply:?}") };
         assert!(partitions[0].last_version >= stale_entry.version);
         assert_eq!(script.execute_command("GET {s}:eviction"), "2");
     });
