@@ -170,6 +170,11 @@ impl<'a> Watches<'a> {
         Ok(Self(bytes))
     }
 
+    /// Wraps bytes that are known to be well-formed, without a pass over them.
+    pub fn from_valid_bytes(bytes: &'a [u8]) -> Self {
+        Self(bytes)
+    }
+
     /// Appends one watched key to the encoded list `output`.
     pub fn append_watch(output: &mut Vec<u8>, key: &[u8], version: Version) {
         write_bytes(output, key);

@@ -9,7 +9,7 @@ use rushkv_resp::native::{Batch, Envelope};
 use rushkv_resp::{Protocol, ReplyWriter};
 use rushkv_types::{Random, Version, WallTime};
 
-pub use self::batch::is_transaction_delimiter;
+pub use self::batch::{is_transaction_delimiter, split_steps};
 pub use self::clear::{ClearAdmission, admit_clear};
 use crate::collection::encode_member_element;
 use crate::command::Command;
@@ -97,6 +97,9 @@ pub struct RequestOptions<'a> {
     /// The error for a command or transaction that [may add data](Command::may_add_data), while a disk is full. A
     /// retry whose reply is stored still gets that reply.
     pub full_disk_error: Option<&'a str>,
+    /// Refuses the transaction, or the first one of a batch that has a [`crate::SessionAnnotation`]. A retry whose reply is stored
+    /// still gets that reply.
+    pub has_lost_watch: bool,
 }
 
 /// A request whose keys are all in one slot.
@@ -298,6 +301,9 @@ impl<'a> Execution<'a> {
     fn run_body(&mut self, body: RequestBody<'_>) -> std::result::Result<(), Miss> {
         let result = contain_panic(|| match body {
             RequestBody::Command(command) => self.run_command(command, false),
+            RequestBody::Transaction { watches, .. } if self.options.has_lost_watch => {
+                self.refuse_transaction(watches)
+            }
             RequestBody::Transaction { commands, watches } => self.run_transaction(commands, watches),
             RequestBody::Batch(commands, batch) => self.run_batch(commands, batch),
         });
@@ -314,6 +320,16 @@ impl<'a> Execution<'a> {
         Ok(())
     }
 
+    /// Refuses a transaction that may have lost a watch. Only a program that has `watches` expects null.
+    #[cold]
+    fn refuse_transaction(&mut self, watches: &[Watch<'_>]) -> std::result::Result<(), Abort> {
+        if watches.is_empty() {
+            return Err(Abort::Refused(crate::LOST_WATCH_ERROR.into()));
+        }
+        self.reply.write_null_array();
+        Ok(())
+    }
+
     /// After a miss, the remaining commands still run, so that the view learns their misses too.
     fn run_transaction(
         &mut self,
@@ -325,6 +341,7 @@ impl<'a> Execution<'a> {
         for watch in watches {
             match self.check_watch(watch) {
                 Ok(is_satisfied) => is_unchanged &= is_satisfied,
+                Err(Miss) if self.overlay.get_remaining_work() == 0 => return Err(Abort::Miss),
                 Err(Miss) => is_missing = true,
             }
         }

@@ -35,6 +35,7 @@ mod spec;
 mod table;
 mod unsupported;
 mod view;
+mod watch_records;
 
 pub use command::{Command, resolve_command};
 pub use containment::install_panic_hook;
@@ -42,7 +43,7 @@ pub use context::{Environment, MAX_MUTATION_BYTES, MAX_REPLY_BYTES};
 pub use error::{CommandError, PANIC_ERROR, SYNTAX_ERROR};
 pub use execute::{
     ClearAdmission, Outcome, Request, RequestBody, RequestOptions, Watch, admit_clear,
-    execute_keyless_command, execute_queued_command, execute_request, is_transaction_delimiter,
+    execute_keyless_command, execute_queued_command, execute_request, is_transaction_delimiter, split_steps,
 };
 pub use export::{EXPORT_COMMAND_NAMES, MEMBER_ELEMENTS, export_header, export_members};
 pub use glob::{match_glob, match_glob_until};
@@ -62,3 +63,7 @@ pub use scripting::{
 pub use spec::CommandSpec;
 pub use table::{COMMAND_COUNT, find_command, get_commands};
 pub use view::{ElementScan, ElementVisitor, Header, Key, Keyspace, MemoryObserver, Miss, ObjectType, View};
+pub use watch_records::{
+    LOST_WATCH_ERROR, SessionAction, SessionAnnotation, WATCH_CHUNK_KEY_COUNT, WatchRecord, WatchRecordId,
+    WatchRecordWrite, encode_version_reads, has_changed_key, read_watch_records, write_watch_records,
+};

@@ -34,12 +34,15 @@ pub struct OwnedRequest {
     /// Each command and its number of arguments.
     commands: Vec<(&'static CommandSpec, usize)>,
     /// The key, key version and partition version of each watch, or `None` unless the request is a transaction.
-    watches: Option<Vec<(Vec<u8>, Version, Version)>>,
+    watches: Option<Vec<(Range<u32>, Version, Version)>>,
+    /// The keys of `watches`.
+    watched_keys: Vec<u8>,
     batch: Option<Batch>,
     envelope: Option<Envelope>,
     protocol: Protocol,
     blocking_mode: BlockingMode,
     full_disk_error: Option<String>,
+    has_lost_watch: bool,
     /// The scripts that the commands name, and the key prefixes that restrict them.
     scripts: Option<(ScriptEngine, Vec<String>)>,
 }
@@ -65,17 +68,24 @@ impl OwnedRequest {
             };
             argument_ranges.push(range.start as u32..range.end as u32);
         }
-        let copy_watch = |watch: &Watch<'_>| (watch.key.to_vec(), watch.key_version, watch.partition_version);
+        let mut watched_keys = Vec::new();
+        let copy_watch = |watch: &Watch<'_>| {
+            let start = watched_keys.len() as u32;
+            watched_keys.extend_from_slice(watch.key);
+            (start..watched_keys.len() as u32, watch.key_version, watch.partition_version)
+        };
         Self {
             buffer: request.options.buffer.cloned().unwrap_or_else(|| SharedBuffer(copied_bytes.into())),
             argument_ranges,
             commands: commands.iter().map(|command| (command.spec, command.arguments.len())).collect(),
             watches: watches.map(|watches| watches.iter().map(copy_watch).collect()),
+            watched_keys,
             batch,
             envelope: request.envelope,
             protocol: request.protocol,
             blocking_mode: request.options.blocking_mode,
             full_disk_error: request.options.full_disk_error.map(str::to_owned),
+            has_lost_watch: request.options.has_lost_watch,
             scripts: request
                 .options
                 .scripts
@@ -94,7 +104,11 @@ impl OwnedRequest {
         };
         let commands: Vec<_> = self.commands.iter().map(build_command).collect();
         let watches: Vec<_> = (self.watches.iter().flatten())
-            .map(|&(ref key, key_version, partition_version)| Watch { key, key_version, partition_version })
+            .map(|&(ref range, key_version, partition_version)| Watch {
+                key: &self.watched_keys[range.start as usize..range.end as usize],
+                key_version,
+                partition_version,
+            })
             .collect();
         let body = match (&self.watches, self.batch) {
             (Some(_), _) => RequestBody::Transaction { commands: &commands, watches: &watches },
@@ -108,6 +122,7 @@ impl OwnedRequest {
             scripts,
             buffer: None,
             full_disk_error: self.full_disk_error.as_deref(),
+            has_lost_watch: self.has_lost_watch,
         };
         visit(&Request { body, envelope: self.envelope, protocol: self.protocol, options })
     }

@@ -211,7 +211,9 @@ impl<Token> CallTable<Token> {
             is_transaction: request.is_transaction,
             is_resp3: request.is_resp3,
             fails_in_stall: request.is_write || request.fails_in_stall,
-            needs_primary: request.is_write || !request.watches.as_bytes().is_empty(),
+            needs_primary: request.is_write
+                || !request.watches.as_bytes().is_empty()
+                || request.watch_version.is_some(),
             deadline,
             submission_index: self.submission_count,
             ..CallState::default()

@@ -10,6 +10,7 @@ use rushkv_types::Random;
 use super::{Abort, Execution};
 use crate::command::Command;
 use crate::once::is_batch_complete;
+use crate::watch_records::SessionAnnotation;
 
 /// Returns whether `command` delimits a transaction inside a batch.
 #[inline]
@@ -18,9 +19,7 @@ pub fn is_transaction_delimiter(command: &Command<'_>) -> bool {
 }
 
 /// Yields each command outside a transaction, and each transaction with its `MULTI` and `EXEC`.
-pub(super) fn split_steps<'a, 'c>(
-    mut commands: &'a [Command<'c>],
-) -> impl Iterator<Item = &'a [Command<'c>]> {
+pub fn split_steps<'a, 'c>(mut commands: &'a [Command<'c>]) -> impl Iterator<Item = &'a [Command<'c>]> {
     std::iter::from_fn(move || {
         let (first, rest) = commands.split_first()?;
         let end = is_transaction_delimiter(first).then(|| rest.iter().position(is_transaction_delimiter));
@@ -109,6 +108,11 @@ impl Execution<'_> {
     fn run_step(&mut self, step: &[Command<'_>]) -> Result<(), Abort> {
         match (self.find_full_disk_error(step)?, step) {
             (Some(error), _) => self.reply.write_error(error),
+            (None, [_, first, ..])
+                if self.options.has_lost_watch && SessionAnnotation::parse_command(first).is_some() =>
+            {
+                self.refuse_transaction(&[])?
+            }
             (None, [_, commands @ .., _]) => self.run_transaction(commands, &[])?,
             (None, _) => self.run_command(step[0], false)?,
         }

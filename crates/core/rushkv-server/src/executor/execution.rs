@@ -393,6 +393,7 @@ impl Server {
                     scripts,
                     buffer: original.buffer,
                     full_disk_error: full_disk_error.as_deref(),
+                    has_lost_watch: false,
                 },
                 ..request
             };

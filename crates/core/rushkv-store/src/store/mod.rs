@@ -3,6 +3,7 @@
 mod backup;
 mod clearing;
 mod fragmenting;
+mod internal;
 mod job_loads;
 mod jobs;
 mod loads;
@@ -206,7 +207,8 @@ impl Store {
             || (request.is_write() && count_argument_bytes(request) > self.settings.max_inline_bytes)
     }
 
-    fn has_loaded_too_much(&self, call: Call) -> bool {
+    /// Returns whether the request of `call` has loaded more than one that runs on the event loop may pin.
+    pub fn has_loaded_too_much(&self, call: Call) -> bool {
         call.ticket.is_some_and(|ticket| self.exceeds_inline_loads(call.partition, ticket))
     }
 

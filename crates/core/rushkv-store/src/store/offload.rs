@@ -77,7 +77,7 @@ pub(crate) struct Execution {
     /// The newest pending write that the request read, or 0.
     dependency: Version,
     /// The last write at the time of the execution.
-    written_version: Version,
+    pub written_version: Version,
     /// For a committed read, the version whose commit invalidates the reply.
     first_ignored_version: Option<Version>,
     /// The version that the execution assumed, and the write, if the request changes something.

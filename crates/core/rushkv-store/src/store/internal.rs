@@ -1,0 +1,46 @@
+//! Reads and writes that the server makes on its own behalf.
+
+use rushkv_commands::{Miss, MutationBuffer, View};
+use rushkv_types::PartitionId;
+
+use super::{Store, get_partition};
+use crate::view::{CacheView, ViewLimits};
+use crate::{Call, Ticket};
+
+impl Store {
+    /// Runs `execute` on the event loop against committed plus pending state. The caller must bound its work. Returns its result and,
+    /// if it has produced mutations, the payload that the caller must append at [`Call::next_version`]. The error is the ticket of
+    /// [`crate::Outcome::Waiting`].
+    pub fn execute_internal<T>(
+        &mut self,
+        call: Call,
+        execute: impl FnOnce(&dyn View, &mut MutationBuffer) -> Result<T, Miss>,
+    ) -> Result<(T, Option<&[u8]>), Ticket> {
+        let partition = get_partition(&self.partitions, call.partition);
+        if !partition.is_writable() {
+            return Err(self.block_request(call));
+        }
+        let limits = ViewLimits::for_job(self.settings.page_elements, &self.settings);
+        let view = CacheView::new(&partition.cache, true, limits);
+        self.mutations.clear();
+        let Ok(result) = execute(&view, &mut self.mutations) else {
+            let waiter = call.ticket.and_then(|ticket| partition.waiters.get(&ticket));
+            let seed = waiter.and_then(|waiter| waiter.seed).unwrap_or_else(|| self.random.draw_u64());
+            let loads = view.take_loads();
+            return Err(self.wait_for_loads(call, loads, seed));
+        };
+        if self.mutations.is_empty() {
+            return Ok((result, None));
+        }
+        let version = call.next_version.expect("an internal write has a version");
+        Ok((result, Some(self.stage_mutations(call, version, false))))
+    }
+
+    /// Returns whether a job has executed the request with `ticket`, and no other write has been logged since.
+    pub fn has_current_execution(&self, id: PartitionId, ticket: Ticket) -> bool {
+        let partition = get_partition(&self.partitions, id);
+        let execution = partition.waiters.get(&ticket).and_then(|waiter| waiter.execution.as_ref());
+        self.has_fragmented_write(id, ticket)
+            || execution.is_some_and(|execution| execution.written_version == partition.written_version)
+    }
+}
