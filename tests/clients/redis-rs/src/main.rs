@@ -55,8 +55,16 @@ async fn main() -> Result<(), Box<dyn Error>> {
             continue;
         }
         let (key, request_id) = line.split_once(' ').ok_or("expected a key and a request id")?;
+        if key == "exec" {
+            let result = redis::pipe().atomic().set(request_id, 1).query_async::<Option<((),)>>(&mut connection).await;
+            println!("{}", result.map_or("error", |reply| reply.map_or("aborted", |_| "committed")));
+            continue;
+        }
+        if key == "watch" {
+            let () = redis::cmd("WATCH").arg(request_id).query_async(&mut connection).await?;
+        }
         let command = match key {
-            "get" => redis::Cmd::get(request_id),
+            "get" | "watch" => redis::Cmd::get(request_id),
             _ => redis::cmd("RKV.ONCE").arg(&[key, request_id, "INCR", key]).clone(),
         };
         match command.query_async::<i64>(&mut connection).await {
