@@ -127,6 +127,9 @@ pub struct Load {
     /// The number of further stock clients, which send watched transactions and scans.
     #[serde(default)]
     pub sequential_client_count: usize,
+    /// If present, one more stock client repeats whole pipelines after a redirect, and pauses in them at these positions.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub library_pauses: Option<PausePositions>,
     /// The mean interval between two bursts of one client.
     pub burst_interval_us: u64,
     /// The largest number of requests in a burst.
@@ -145,6 +148,16 @@ pub struct Load {
     pub max_value_bytes: u64,
 }
 
+/// Where the TCP segments of a pipeline end.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum PausePositions {
+    /// The server sees that the pipeline continues, and protects it under any fault.
+    WithinRequests,
+    /// Also between two requests. The server protects such a pipeline only while it can forward.
+    Anywhere,
+}
+
 impl Load {
     /// Returns whether the client at `index` sends `READONLY`.
     pub fn is_read_only_client(&self, index: usize) -> bool {
@@ -153,9 +166,17 @@ impl Load {
         is_polling_client || (end.saturating_sub(self.read_only_client_count)..end).contains(&index)
     }
 
+    /// Returns whether the client at `index` is the one of `library_pauses`.
+    pub fn is_library_client(&self, index: usize) -> bool {
+        self.library_pauses.is_some() && index + 1 == self.count_clients()
+    }
+
     /// Returns the number of clients of all kinds.
     pub fn count_clients(&self) -> usize {
-        self.native_client_count + self.stock_client_count + self.sequential_client_count
+        self.native_client_count
+            + self.stock_client_count
+            + self.sequential_client_count
+            + usize::from(self.library_pauses.is_some())
     }
 }
 

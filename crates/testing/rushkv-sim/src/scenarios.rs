@@ -164,6 +164,7 @@ impl Scenario {
                 native_client_count: 2,
                 stock_client_count: 1,
                 sequential_client_count: 0,
+                library_pauses: None,
                 burst_interval_us: 10_000,
                 max_burst_size: 1,
                 max_pending_count: 8,

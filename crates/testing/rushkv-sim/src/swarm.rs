@@ -279,6 +279,7 @@ fn draw_load(random: &mut Random, partition_count: u32) -> Load {
         stock_client_count: (client_count - native_client_count) as usize + read_only_client_count,
         read_only_client_count,
         sequential_client_count: choose_value(random, &[0, 1, 4, 8]),
+        library_pauses: None,
         burst_interval_us: 500_000 * client_count * (max_burst_size + 1) / request_rate,
         max_burst_size,
         max_pending_count: choose_value(random, &[2, 4, 8]),

@@ -1,9 +1,11 @@
 //! The simulated clients, and the history that they record.
 //!
 //! Load clients send bursts of generated requests over the native or the stock protocol. Sequential clients
-//! send watched transactions and scans over the stock protocol, one request at a time. One more native
-//! client, the auditor, sends the requests of the availability and final checks, and no fault targets it.
+//! send watched transactions and scans over the stock protocol, one request at a time. The `library` client checks
+//! its own pipelines. One more native client, the auditor, sends the requests of the availability and final checks, and
+//! no fault targets it.
 
+mod library;
 mod native;
 mod open_loop;
 mod operator;
@@ -13,6 +15,7 @@ mod window;
 
 use std::collections::BTreeMap;
 
+use library::LibraryClient;
 use native::NativeClient;
 pub use open_loop::{OpenLoopLoad, WindowId};
 pub use operator::Operator;
@@ -40,6 +43,8 @@ const ROTATION_PERIOD: Duration = Duration::from_secs(1);
 const MAX_SEQUENTIAL_PAUSE: Time = 500 * MILLISECOND;
 /// The longest pause before `EXEC`. It lets the partition leave the server that holds the watch, and return.
 const MAX_WATCH_PAUSE: Time = 8_000 * MILLISECOND;
+/// The longest time between two pipelines of the library client.
+const MAX_LIBRARY_INTERVAL: Time = 20 * MILLISECOND;
 const AUDITOR_TIMEOUT_MS: u64 = 15_000;
 
 /// The index of an operation in the history, and its outcome.
@@ -49,6 +54,9 @@ type Completion = (usize, Outcome);
 trait Session {
     /// Sends `request`, which later completes exactly once.
     fn submit_request(&mut self, world: &mut World, operation: usize, request: &Request);
+
+    /// Sends requests that the session generates and checks itself.
+    fn send_own_requests(&mut self, _world: &mut World) {}
 
     /// Makes the next request for `partition` go to `server`. A native client keeps its own routes.
     fn set_route(&mut self, _partition: PartitionId, _server: Endpoint) {}
@@ -133,6 +141,8 @@ impl Clients {
                     settings.expiry_margin = Duration::from_millis(margin_ms);
                 }
                 Box::new(NativeClient::new(endpoint, settings, random.draw_u64()))
+            } else if plan.load.is_library_client(index) {
+                Box::new(LibraryClient::new(endpoint, servers.clone(), plan, random.fork_stream()))
             } else {
                 let (timeout, random) = (timeout_ms.min(3_000) * MILLISECOND, random.fork_stream());
                 let mut client =
@@ -245,6 +255,10 @@ impl Clients {
         if client.next_burst_time <= world.now {
             match index < self.load.native_client_count + self.load.stock_client_count {
                 true => self.send_burst(world, index),
+                false if self.load.is_library_client(index) => {
+                    client.next_burst_time = world.now + client.random.draw_between(1, MAX_LIBRARY_INTERVAL);
+                    client.session.send_own_requests(world);
+                }
                 false => self.send_sequential_request(world, index),
             }
         }

@@ -119,6 +119,13 @@ impl World {
         self.send_bytes(id, Direction::ToServer, self.now, bytes.to_vec());
     }
 
+    /// Sends bytes from the client that the server receives together.
+    pub fn write_segment_to_server(&mut self, id: ConnectionId, bytes: Vec<u8>) {
+        if !bytes.is_empty() {
+            self.send_segment(id, Direction::ToServer, self.now, StreamEvent::Data(bytes));
+        }
+    }
+
     /// Closes the client's end. Bytes already written may still reach the server.
     pub fn close_client_end(&mut self, id: ConnectionId) {
         if let Some(connection) = self.connections.get_mut(&id) {
