@@ -6,6 +6,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::extension::Extensions;
+use crate::history::HistoryPoint;
 use crate::storage::DiskSpace;
 use crate::survey::{SurveyReport, SurveyRequest};
 use crate::{
@@ -67,6 +68,8 @@ pub enum ManagerRequest {
     Confirmation {
         /// Increases with each request of one incarnation.
         round: u64,
+        /// Tagged additions, which include the point of the sender's map.
+        extensions: Extensions,
     },
 }
 
@@ -312,6 +315,15 @@ pub enum ManagerReply {
         round: u64,
         /// No later revision had committed when the request arrived.
         revision: u64,
+    },
+    /// Answers a heartbeat whose point the managers' history lacks.
+    Fork {
+        /// The heartbeat's sender.
+        store: StoreId,
+        /// The heartbeat's point.
+        point: HistoryPoint,
+        /// Every partition has two working members without the sender, so it may abandon its history.
+        may_rejoin: bool,
     },
 }
 

@@ -6,6 +6,7 @@ pub mod driver;
 pub mod extension;
 mod feature_version;
 pub mod frame;
+pub mod history;
 mod ids;
 mod map;
 mod prefetch;

@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::extension::{Extension, Extensions};
 use crate::frame::FrameError;
+use crate::history::{AwaitedRevision, HistoryPoint, MapHistory};
 use crate::{Address, ClusterVersions, EntryId, Epoch, FeatureVersion, Member, PartitionId, StoreId};
 
 /// The number of members of a healthy partition.
@@ -117,6 +118,9 @@ pub struct ClusterMap {
     /// Their tags start with `map-`, and every delta has all of them. See [`ClusterMap::collect_extensions`].
     #[serde(skip)]
     pub extensions: Extensions,
+    /// The term ids of the revisions. They are encoded as an extension.
+    #[serde(skip)]
+    pub history: MapHistory,
 }
 
 /// Every record that changed after `base_revision`, as of `revision`.
@@ -132,6 +136,14 @@ pub struct MapDelta {
     pub partitions: Vec<(PartitionId, Configuration)>,
     /// Tagged additions, which include those of the map and of `partitions`.
     pub extensions: Extensions,
+}
+
+impl MapDelta {
+    /// Returns whether the history of the delta includes `point`, which is not before `base_revision`.
+    pub fn contains_point(&self, point: HistoryPoint) -> bool {
+        let terms = self.extensions.get::<MapHistory>().ok().flatten().unwrap_or_default();
+        point.revision <= self.revision && terms.get_point(point.revision) == point
+    }
 }
 
 /// The extensions of the configurations that have any.
@@ -150,7 +162,7 @@ impl ClusterMap {
 
     /// Returns the extensions of the map and of its configurations, which its encoding omits.
     pub fn collect_extensions(&self) -> Extensions {
-        self.build_extensions(self.iter_configurations())
+        self.build_extensions(0, self.iter_configurations())
     }
 
     /// Completes a decoded map with the result of [`Self::collect_extensions`]. Other tags are ignored.
@@ -160,6 +172,7 @@ impl ClusterMap {
                 extensions;
         }
         self.extensions.copy_from(extensions, Self::is_map_tag);
+        self.history = extensions.get()?.unwrap_or_default();
         Ok(())
     }
 
@@ -173,28 +186,56 @@ impl ClusterMap {
         let partitions: Vec<_> =
             partitions.map(|partition| (partition, self.partitions[partition].clone())).collect();
         let extensions = self.build_extensions(
+            base_revision,
             partitions.iter().map(|(partition, configuration)| (*partition, configuration)),
         );
         MapDelta { base_revision, revision: self.revision, stores, partitions, extensions }
     }
 
+    /// Returns the delta from `base`, which is an earlier map of this history or the empty one.
+    pub fn build_delta_from(&self, base: &Self) -> MapDelta {
+        let partitions = self.iter_partition_ids().filter(|&partition| {
+            base.find_configuration(partition).is_none_or(|old| old.epoch != self.partitions[partition].epoch)
+        });
+        self.build_delta(base.revision, base.list_changed_stores(self.stores.values()), partitions)
+    }
+
+    /// Returns those of `records` that differ from this map.
+    pub fn list_changed_stores<'a>(
+        &self,
+        records: impl IntoIterator<Item = &'a StoreRecord>,
+    ) -> Vec<StoreRecord> {
+        records
+            .into_iter()
+            .filter(|&record| self.stores.get(&record.member.store) != Some(record))
+            .cloned()
+            .collect()
+    }
+
     fn build_extensions<'a>(
         &self,
+        base_revision: u64,
         configurations: impl Iterator<Item = (PartitionId, &'a Configuration)>,
     ) -> Extensions {
         let extended = configurations.filter(|(_, configuration)| !configuration.extensions.is_empty());
         let entries: BTreeMap<_, _> = extended
             .map(|(partition, configuration)| (partition, configuration.extensions.clone()))
             .collect();
-        match entries.is_empty() {
-            true => self.extensions.clone(),
-            false => self.extensions.clone().with(&ConfigurationExtensions(entries)),
+        let mut extensions = self.extensions.clone();
+        if !entries.is_empty() {
+            extensions.set(&ConfigurationExtensions(entries));
         }
+        if !self.history.is_empty() {
+            extensions.set(&self.history.copy_suffix(base_revision));
+        }
+        extensions
     }
 
-    /// Validates the feature versions in `extensions`, and returns the extensions of the configurations.
+    /// Validates `extensions`, and returns the extensions of the configurations.
     fn decode_extensions(extensions: &Extensions) -> Result<BTreeMap<PartitionId, Extensions>, FrameError> {
         ClusterVersions::read_from(extensions)?;
+        extensions.get::<MapHistory>()?;
+        extensions.get::<AwaitedRevision>()?;
         Ok(extensions.get::<ConfigurationExtensions>()?.unwrap_or_default().0)
     }
 
@@ -207,6 +248,26 @@ impl ClusterMap {
     /// Returns the active feature version.
     pub fn get_feature_version(&self) -> FeatureVersion {
         self.get_versions().active
+    }
+
+    /// Returns the point of the latest revision.
+    pub fn get_point(&self) -> HistoryPoint {
+        self.history.get_point(self.revision)
+    }
+
+    /// Returns whether this map is the one at `point`, or has followed from it.
+    pub fn contains_point(&self, point: HistoryPoint) -> bool {
+        point.revision <= self.revision && self.history.get_point(point.revision) == point
+    }
+
+    /// Returns the latest [`AwaitedRevision`], or 0.
+    pub fn get_awaited_revision(&self) -> u64 {
+        self.extensions.get::<AwaitedRevision>().ok().flatten().unwrap_or_default().0
+    }
+
+    /// Iterates over the stores whose data is not gone.
+    pub fn iter_current_stores(&self) -> impl Iterator<Item = StoreId> {
+        self.stores.keys().copied().filter(|&store| self.get_current_member(store).is_some())
     }
 
     /// Returns the number of partitions, which is 0 until the initial placement.
@@ -253,9 +314,15 @@ impl ClusterMap {
         members.filter(|member| self.get_current_member(member.store).is_some()).nth(1).is_none()
     }
 
+    /// Returns whether `delta` leads from this map to a later one of the same history.
+    fn is_delta_applicable(&self, delta: &MapDelta) -> bool {
+        (delta.base_revision..delta.revision).contains(&self.revision)
+            && delta.contains_point(self.get_point())
+    }
+
     /// Returns false if `delta` applies to the map but is not something that a manager can have sent.
     pub fn is_delta_valid(&self, delta: &MapDelta) -> bool {
-        if delta.base_revision > self.revision || delta.revision <= self.revision {
+        if !self.is_delta_applicable(delta) {
             return true;
         }
         let new_stores: BTreeSet<_> = delta.stores.iter().map(|record| record.member.store).collect();
@@ -278,13 +345,14 @@ impl ClusterMap {
     }
 
     /// Applies `delta` and returns the partitions whose epoch changed. Returns `None`, and changes
-    /// nothing, if the delta is not newer than the map or starts after the map's revision.
+    /// nothing, if the delta is not newer than the map, starts after the map's revision or belongs to another history.
     pub fn apply_delta(&mut self, delta: MapDelta) -> Option<Vec<PartitionId>> {
-        if delta.base_revision > self.revision || delta.revision <= self.revision {
+        if !self.is_delta_applicable(&delta) {
             return None;
         }
         let mut configuration_extensions = Self::decode_extensions(&delta.extensions).ok()?;
         self.extensions.copy_from(&delta.extensions, Self::is_map_tag);
+        self.history.append_suffix(delta.extensions.get().ok().flatten().unwrap_or_default());
         self.revision = delta.revision;
         self.stores.extend(delta.stores.into_iter().map(|record| (record.member.store, record)));
         let mut changed_partitions = Vec::new();

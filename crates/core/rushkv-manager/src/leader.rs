@@ -16,6 +16,7 @@ use crate::confirmations::{ConfirmationRequest, Confirmations};
 use crate::consensus::Consensus;
 use crate::follower_checks::FollowerChecks;
 use crate::health_reports::HealthReports;
+use crate::history::HistoryMonitor;
 use crate::liveness::Liveness;
 use crate::lost_replies::LostReplies;
 use crate::publisher::Publisher;
@@ -70,6 +71,7 @@ pub struct Leader {
     service_times: ServiceTimes,
     learner_progress: LearnerProgress,
     health_reports: HealthReports,
+    history: HistoryMonitor,
     lost_replies: LostReplies,
     publisher: Publisher,
     supervisor: Supervisor,
@@ -125,6 +127,7 @@ impl Leader {
             service_times: ServiceTimes::default(),
             learner_progress: LearnerProgress::default(),
             health_reports: HealthReports::default(),
+            history: HistoryMonitor::default(),
             lost_replies: LostReplies::new(now),
             publisher: Publisher::default(),
             supervisor,
@@ -147,7 +150,9 @@ impl Leader {
         now: Instant,
     ) {
         self.detect_freeze(now);
-        if !self.upgrade.admit_message(host, consensus.get_state(), &self.address, &message) {
+        if !self.upgrade.admit_message(host, consensus.get_state(), &self.address, &message)
+            || !self.history.admit_message(host, consensus, &message, now)
+        {
             return;
         }
         let ToManager { cluster, sender, reply_address, map_revision, request } = message;
@@ -203,7 +208,7 @@ impl Leader {
                 }
             }
             ManagerRequest::Propose(proposals) => self.handle_proposals(host, consensus, sender, proposals),
-            ManagerRequest::Confirmation { round } => {
+            ManagerRequest::Confirmation { round, .. } => {
                 self.confirmations.add_request(ConfirmationRequest { member: sender, reply_address, round })
             }
             ManagerRequest::Release { .. } | ManagerRequest::SurveyReport(_) => {}
@@ -253,6 +258,7 @@ impl Leader {
         self.follower_checks.update_checks(consensus, &self.liveness, now);
         self.confirmations.start_read(consensus);
         self.upgrade.advance_activation(host, consensus, now);
+        self.history.run_timers(host, consensus, (&self.liveness, &self.address), now);
         for command in self.commit_reports.take_commands(now) {
             consensus.propose_command(host, &command);
         }
@@ -277,7 +283,7 @@ impl Leader {
         if effects.has_placed_partitions {
             self.supervisor.postpone_runs(now + state.map.estimate_distribution_time());
         }
-        if effects.has_unannounced_primary {
+        if effects.has_unannounced_primary || effects.has_awaited_revision {
             self.publisher.request_sweep();
         }
         // A confirmation counts once its server has the map, so the map precedes it.
@@ -351,6 +357,7 @@ impl Leader {
             links: self.liveness.build_link_view(now),
             link_results: self.liveness.link_checks.results.clone(),
             registration_warnings: self.client_addresses.list_warnings(&state, now),
+            history_warnings: self.history.list_warnings(consensus, &self.liveness, now),
             follower_warnings: self.follower_checks.list_warnings(consensus, now),
             version_reports: self.upgrade.collect_reports(consensus, now).clone(),
             is_complete: self.liveness.get_listening_duration(now) >= self.absence_timeout,

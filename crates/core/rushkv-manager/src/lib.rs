@@ -13,6 +13,7 @@
 //! | `confirmations` | Linearizable reads of the map's revision, which confirm client reads at servers |
 //! | `liveness`, `load`, `reach` | Soft state from heartbeats |
 //! | `supervisor`, `recovery` | The background job that places, recovers and plans partitions |
+//! | `history` | The comparison with the servers' stored maps, which reveals a rollback |
 //! | `rebuild` | The state of a new group, from the servers' maps and logs |
 //! | [`admin`] | Administrative requests |
 //!
@@ -27,6 +28,7 @@ mod confirmations;
 mod consensus;
 mod follower_checks;
 mod health_reports;
+mod history;
 mod leader;
 mod link_checks;
 mod liveness;

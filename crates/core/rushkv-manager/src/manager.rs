@@ -4,7 +4,7 @@ use rushkv_types::control::ToManager;
 use rushkv_types::driver::{Event, Host, JobOutput, Node};
 use rushkv_types::frame::{FrameError, FrameKind, split_frame, take_value};
 use rushkv_types::storage::{Storage, StorageResult};
-use rushkv_types::{ClusterMap, Instant, Random};
+use rushkv_types::{ClusterMap, Instant, PartitionId, Random, StoreId};
 
 use crate::ManagerSettings;
 use crate::admin::{LeaderlessHandler, ManagerProbe};
@@ -52,6 +52,21 @@ impl Manager {
     /// Returns the counts of configuration changes as of the last applied Raft entry.
     pub fn get_counters(&self) -> crate::admin::Counters {
         self.consensus.get_state().counters
+    }
+
+    /// Returns whether this manager may act only once more servers have reported their stored maps.
+    pub fn awaits_server_reports(&self) -> bool {
+        self.leaderless.history.find_obstacle(&self.consensus).is_some()
+    }
+
+    /// Returns whether a further member of `partition` may leave only once half of the servers have stored the map.
+    pub fn has_unstable_departure(&self, partition: PartitionId) -> bool {
+        self.consensus.get_state().has_unstable_departure(partition)
+    }
+
+    /// Returns the servers of which half must store the map.
+    pub fn list_established_stores(&self) -> Vec<StoreId> {
+        self.consensus.get_state().iter_established_stores().collect()
     }
 
     /// Returns whether this manager leads and answers servers.
@@ -120,9 +135,12 @@ impl Manager {
 
     /// Creates or drops the leader's soft state, to match the state of Raft.
     fn update_leadership(&mut self, host: &mut dyn Host, now: Instant) {
+        let may_lead =
+            self.consensus.get_state().is_formed && !self.leaderless.is_behind_servers(&self.consensus);
+        let term = self.consensus.get_leader_term();
+        let term =
+            term.filter(|_| may_lead && self.leaderless.history.verify_history(&mut self.consensus, now));
         let state = self.consensus.get_state();
-        let may_lead = state.is_formed && !self.leaderless.is_behind_servers(&self.consensus);
-        let term = self.consensus.get_leader_term().filter(|_| may_lead);
         if term != self.leader.as_ref().map(|leader| leader.term) {
             if self.leader.is_some() {
                 self.reach.reset_message_count();

@@ -41,6 +41,8 @@ pub struct ClusterView {
     pub link_results: LinkResults,
     /// The registrations that are refused for their client address.
     pub registration_warnings: Vec<String>,
+    /// The servers of another history, and those that a change of members waits for.
+    pub history_warnings: Vec<String>,
     /// The broken links that a successor of this leader would need.
     pub follower_warnings: Vec<String>,
     /// The leader has listened long enough for silence to mean absence.

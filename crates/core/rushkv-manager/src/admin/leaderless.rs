@@ -11,6 +11,7 @@ use super::managers::describe_stalled_disk;
 use super::{AdminReply, AdminRequest, RebuildOptions, encode_reply_frame, parse_request};
 use crate::ManagerSettings;
 use crate::consensus::Consensus;
+use crate::history::HistoryVerification;
 use crate::rebuild::Survey;
 use crate::state::ClusterState;
 
@@ -21,11 +22,16 @@ const MAX_TRACKED_REQUEST_COUNT: usize = 64;
 /// A server of another cluster prevents `admin init` for this long after its last message.
 const FOREIGN_SERVER_RETENTION: Duration = Duration::from_secs(2);
 
+const NO_LEADER_MESSAGE: &str = "the managers have no leader; start the missing managers, or if their disks are lost or \
+                                 damaged, run `rushkv admin recover --managers`";
+
 /// What a manager learns from servers, whether or not it leads.
 #[derive(Default)]
 pub struct LeaderlessHandler {
-    /// The highest map revision that a server of this cluster has reported, or has promised to a rebuild.
+    pub history: HistoryVerification,
+    /// The highest map revision that a server of this cluster has reported, and that one has promised to a rebuild.
     seen_revision: u64,
+    promised_revision: u64,
     /// The last server that belonged to a cluster that this manager does not know.
     foreign_server: Option<(ClusterId, Instant)>,
     first_seen_times: VecDeque<(u64, Instant)>,
@@ -40,20 +46,30 @@ impl LeaderlessHandler {
             survey.record_message(message);
         }
         if consensus.get_state().group.is_some_and(|group| group.cluster == cluster) {
-            let revision = match &message.request {
-                ManagerRequest::Heartbeat(heartbeat) => message.map_revision.max(heartbeat.min_revision),
-                _ => message.map_revision,
-            };
-            self.seen_revision = self.seen_revision.max(revision);
+            if let ManagerRequest::Heartbeat(heartbeat) = &message.request {
+                self.promised_revision = self.promised_revision.max(heartbeat.min_revision);
+            }
+            self.seen_revision = self.seen_revision.max(message.map_revision);
+            self.history.record_message(consensus, message);
         } else {
             self.foreign_server = Some((cluster, now));
         }
     }
 
-    /// Returns whether a server has a newer map than this manager. For a leader this means that it has been
-    /// deposed, that every manager's disk is old, or that the state has been rebuilt. It must not act in any case.
+    /// Returns whether the state has been rebuilt without this manager, which then must not act. While the history has no
+    /// term ids, any later revision of a server counts too.
     pub fn is_behind_servers(&self, consensus: &Consensus) -> bool {
-        self.seen_revision > consensus.get_state().map.revision
+        let map = &consensus.get_state().map;
+        self.promised_revision > map.revision || map.history.is_empty() && self.seen_revision > map.revision
+    }
+
+    /// Returns why this manager would not act as the leader.
+    fn find_obstacle(&self, consensus: &Consensus) -> Option<String> {
+        let message = "the managers' disks are older than the servers' map, or than a rebuild; restore a newer disk, or run \
+                       `rushkv admin recover --managers`";
+        self.is_behind_servers(consensus)
+            .then(|| message.to_owned())
+            .or_else(|| self.history.find_obstacle(consensus))
     }
 
     /// Answers `message` if it is an administrative request that no leader will answer.
@@ -68,11 +84,12 @@ impl LeaderlessHandler {
         let ManagerRequest::Admin { request_id, ref body } = message.request else { return };
         let is_unanswered = self.track_request(request_id, now) >= UNANSWERED_TIMEOUT;
         let is_leaderless = consensus.get_leaderless_duration(now) >= UNANSWERED_TIMEOUT;
-        let is_stale_leader = consensus.get_leader_term().is_some() && self.is_behind_servers(consensus);
+        let obstacle = self.find_obstacle(consensus);
+        let is_stale_leader = consensus.get_leader_term().is_some() && obstacle.is_some();
         let is_uninitialized = consensus.get_state().group.is_none() && !consensus.has_peer_with_state(now);
         let is_stuck = is_unanswered && (is_leaderless || is_stale_leader);
         // The follower of a stale leader may have the most recent log.
-        let may_rebuild = is_unanswered && (is_leaderless || self.is_behind_servers(consensus));
+        let may_rebuild = is_unanswered && (is_leaderless || obstacle.is_some());
         let is_forming = consensus.get_state().group.is_some() && !consensus.get_state().is_formed;
         let reply = match parse_request(body) {
             Err(message) => AdminReply::Error { message },
@@ -103,7 +120,9 @@ impl LeaderlessHandler {
                     .describe_foreign_server(now)
                     .unwrap_or_else(|| "the cluster is not initialized; run `rushkv admin init`".to_owned()),
             },
-            Ok(_) if is_stuck => AdminReply::Error { message: describe_outage(is_stale_leader).to_owned() },
+            Ok(_) if is_stuck => AdminReply::Error {
+                message: obstacle.filter(|_| is_stale_leader).unwrap_or_else(|| NO_LEADER_MESSAGE.to_owned()),
+            },
             Ok(_) => return,
         };
         // The reply names no cluster: a server would join it durably, and a new cluster may not be synced yet.
@@ -187,15 +206,5 @@ impl LeaderlessHandler {
         }
         self.first_seen_times.push_back((request_id, now));
         Duration::ZERO
-    }
-}
-
-fn describe_outage(is_stale_leader: bool) -> &'static str {
-    if is_stale_leader {
-        "the managers' disks are older than the servers' map, or than a rebuild; restore a newer disk, or run \
-         `rushkv admin recover --managers`"
-    } else {
-        "the managers have no leader; start the missing managers, or if their disks are lost or damaged, run \
-         `rushkv admin recover --managers`"
     }
 }

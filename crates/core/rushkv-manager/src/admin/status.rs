@@ -68,7 +68,7 @@ pub fn build_status(
     }
     let address_conflicts = list_address_conflicts(view);
     warnings.extend(
-        [&view.follower_warnings, &view.registration_warnings, &address_conflicts]
+        [&view.history_warnings, &view.follower_warnings, &view.registration_warnings, &address_conflicts]
             .into_iter()
             .flatten()
             .cloned(),

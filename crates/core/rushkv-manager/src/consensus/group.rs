@@ -331,7 +331,7 @@ impl Consensus {
             members: self.raft.log.get_members().clone(),
             quorum_round_trip: self.measure_quorum_round_trip(now),
             linked_managers: Some(self.peers.iter_announcements(now).map(|(_, peer)| peer.id).collect()),
-            extensions: self.get_own_versions().build_extensions(),
+            extensions: self.announce_history(self.get_own_versions().build_extensions()),
         };
         let mut addresses = self.list_configured_addresses();
         addresses.extend(self.raft.log.get_members().values().map(|record| record.address.clone()));
@@ -466,6 +466,7 @@ impl Consensus {
 
     fn lead_new_group(&mut self, id: ManagerId, state: ClusterState, now: Instant) {
         self.replace_image(Image::from_state(id, LogPoint { term: 1, index: 1 }, state));
+        self.record_history_verification();
         self.raft.start_election(false, now);
     }
 

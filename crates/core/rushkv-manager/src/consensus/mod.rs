@@ -8,6 +8,7 @@ mod durability;
 mod feature_version;
 mod format1;
 mod group;
+mod history;
 mod lag;
 mod peers;
 mod raft;
@@ -28,6 +29,7 @@ use crate::ManagerSettings;
 use crate::reach::Reach;
 use crate::state::{ClusterState, Command, Effects, ManagerId, is_voter};
 use durability::DurableLog;
+use history::HistoryStatus;
 use lag::EntryAges;
 use peers::Peers;
 use raft::{Content, ELECTION_TICKS, Image, LogPoint, MAX_ELECTION_TICKS, Message, Raft};
@@ -80,6 +82,7 @@ pub struct Consensus {
     entry_ages: EntryAges,
     peers: Peers,
     verification: Verification,
+    history: HistoryStatus,
     /// Absent before the first turn.
     started_at: Option<Instant>,
     next_tick_at: Instant,
@@ -128,6 +131,7 @@ impl Consensus {
             entry_ages: EntryAges::default(),
             peers,
             verification,
+            history: HistoryStatus::default(),
             started_at: None,
             next_tick_at: Instant::ZERO,
             next_hello_at: Instant::ZERO,
@@ -173,7 +177,7 @@ impl Consensus {
 
     /// Appends `command` to the log and returns its index, or `None` if the leader cannot accept it now.
     pub fn propose_command(&mut self, host: &mut dyn Host, command: &Command) -> Option<u64> {
-        self.raft.propose_command(host.read_wall_clock(), command)
+        self.label_term(host).then(|| self.raft.propose_command(host.read_wall_clock(), command))?
     }
 
     /// Makes every manager write an entry, unless the leader accepts none now. Returns the index of the last entry.
@@ -255,6 +259,7 @@ impl Consensus {
     pub fn run_timers(&mut self, host: &mut dyn Host, reach: Reach, now: Instant) {
         self.reach = reach;
         self.run_ticks(host, now);
+        self.adopt_history_verification(now);
         if self.raft.get_leader().is_some() {
             self.leader_seen_at = now;
         }
@@ -441,7 +446,7 @@ impl Consensus {
         self.pending_writes.clear();
         self.held_messages.clear();
         self.durable_term = 0;
-        self.verification = Verification::NEW;
+        (self.verification, self.history) = (Verification::NEW, HistoryStatus::default());
         self.raft = Raft::new(image, get_tick(&self.settings), Random::new(self.random.draw_u64()));
         self.raft.log.request_image_record();
     }

@@ -13,6 +13,7 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
+use rushkv_types::history::HistoryPoint;
 use rushkv_types::survey::{LOST_HISTORY_INCREMENT, ReplicaSummary, SurveyReport};
 use rushkv_types::{
     ClusterMap, ClusterVersions, Configuration, EntryId, Epoch, Member, REPLICA_COUNT, SLOT_COUNT, StoreId,
@@ -152,8 +153,8 @@ impl Evidence {
             .ok_or_else(|| format!("a server has reported the invalid counter {highest}"))
     }
 
-    /// Returns the map whose revision and epochs are `floor`.
-    pub fn build_map(&self, floor: u64) -> Result<ClusterMap, String> {
+    /// Returns the map whose revision and epochs are `floor`. `term_id` must be random.
+    pub fn build_map(&self, floor: u64, term_id: u64) -> Result<ClusterMap, String> {
         let mut stores = self.map.stores.clone();
         for record in self.iter_silent_records() {
             stores.insert(record.member.store, StoreRecord { state: StoreState::Removed, ..record.clone() });
@@ -177,7 +178,12 @@ impl Evidence {
             self.collect_logs()?.iter().enumerate().map(build_configuration).collect::<Result<_, _>>()?;
         let mut extensions = self.map.extensions.clone();
         self.versions.write_to(&mut extensions);
-        Ok(ClusterMap { revision: floor, stores, partitions, extensions })
+        // A server that is gone may have stored later revisions of the last term.
+        let mut history = self.map.history.clone();
+        if !history.is_empty() {
+            history.append_term(HistoryPoint { revision: self.map.revision + 1, term_id });
+        }
+        Ok(ClusterMap { revision: floor, stores, partitions, extensions, history })
     }
 
     /// Returns a configuration whose members are the stores with the latest `logs`, all unverified.

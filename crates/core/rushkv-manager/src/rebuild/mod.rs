@@ -171,7 +171,7 @@ impl Survey {
         if floor.is_none() {
             (self.round, self.round_started_at) = (Round::Promise { floor: evidence.compute_floor()? }, now);
         }
-        floor.map(|floor| evidence.build_map(floor)).transpose()
+        floor.map(|floor| evidence.build_map(floor, self.request_id | 1)).transpose()
     }
 
     fn is_answered(&self, store: StoreId) -> bool {

@@ -59,6 +59,9 @@ impl ClusterState {
                 next.primary = proposal.primary;
                 next.backups = proposal.backups;
                 next.log_replicas = proposal.log_replicas;
+                if !self.limit_departures(partition, &mut next, effects) {
+                    return;
+                }
                 self.account_change(partition, &current, &next, proposal.reason, effects)
             }
             Err(cause) => {
@@ -224,6 +227,7 @@ impl ClusterState {
         description: String,
         effects: &mut Effects,
     ) {
+        self.record_departures(partition, &next);
         let current = &self.map.partitions[partition];
         next.epoch = current.epoch + 1;
         if next.primary != current.primary || next.recovery_epoch != current.recovery_epoch {

@@ -8,6 +8,7 @@ mod configuration;
 mod events;
 mod feature_version;
 pub mod format1;
+mod history;
 mod managers;
 mod rebuild;
 mod stores;
@@ -25,6 +26,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::admin::{AdminReply, Counters, encode_reply};
 use events::EventLog;
+use history::HistoryState;
 pub use managers::{ManagerChange, ManagerId, ManagerRecord, Members, is_voter, iter_voters};
 
 /// The number of administrative replies kept for retransmitted requests.
@@ -126,6 +128,12 @@ pub enum Command {
         version: FeatureVersion,
         map_revision: u64,
     },
+    /// Gives the following revisions a new term id.
+    StartTerm {
+        term_id: u64,
+    },
+    /// Half of the servers have stored this revision.
+    RecordStableRevision(u64),
 }
 
 /// What the leader must do after commands were applied.
@@ -135,6 +143,8 @@ pub struct Effects {
     pub involved_stores: Vec<StoreId>,
     /// A partition has a new primary that its previous primary may not know, so cannot redirect clients to.
     pub has_unannounced_primary: bool,
+    /// A change of members waits until half of the servers have stored the map.
+    pub has_awaited_revision: bool,
     /// The initial placement was applied.
     pub has_placed_partitions: bool,
     /// Stores that lost a primary role through a fault.
@@ -174,6 +184,8 @@ pub struct ClusterState {
     pub counters: Counters,
     pub events: EventLog,
     admin_replies: VecDeque<(u64, String)>,
+    #[serde(skip)]
+    history: HistoryState,
     /// Stored and sent after the state, from feature version 1 on. See [`Self::collect_extensions`].
     #[serde(skip)]
     pub extensions: Extensions,
@@ -194,7 +206,10 @@ impl ClusterState {
     /// Applies one committed command. `time` is the clock of the leader that proposed it.
     pub fn apply_command(&mut self, time: WallTime, command: Command, effects: &mut Effects) {
         self.events.set_time(time);
+        let previous_revision = self.map.revision;
         match command {
+            Command::StartTerm { term_id } => self.start_term(term_id),
+            Command::RecordStableRevision(revision) => self.record_stable_revision(revision),
             Command::Register { store, info, boot_id, previous_incarnation } => {
                 self.register_store(store, info, boot_id, previous_incarnation, effects);
             }
@@ -230,6 +245,7 @@ impl ClusterState {
                 self.activate_version(version, map_revision, effects)
             }
         }
+        self.label_revisions(previous_revision);
     }
 
     /// Returns how many of the `snapshot_count` snapshots of `member` are not in the counters yet.

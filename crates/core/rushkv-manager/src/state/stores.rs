@@ -60,7 +60,8 @@ impl ClusterState {
             None | Some(StoreState::Replaced) => StoreState::Active,
             Some(state) => state,
         };
-        let incarnation = previous.map_or(0, |record| record.member.incarnation) + 1;
+        let incarnation =
+            self.choose_incarnation(previous.map_or(0, |record| record.member.incarnation), boot_id);
         let description =
             format!("server {} started (store {store}, incarnation {incarnation})", info.client_address);
         self.events.record_event(description, None, effects);
@@ -127,6 +128,9 @@ impl ClusterState {
 
     fn put_store(&mut self, record: StoreRecord, effects: &mut Effects) {
         let store = record.member.store;
+        if matches!(record.state, StoreState::Active | StoreState::Draining) {
+            self.record_arrival(store);
+        }
         self.map.revision += 1;
         self.store_revisions.insert(store, self.map.revision);
         self.map.stores.insert(store, record);

@@ -407,6 +407,7 @@ impl Cluster {
             _ if server.is_stopped || server.is_receive_blocked => {}
             ManagerReply::Heartbeat { .. }
             | ManagerReply::StoreInUse { .. }
+            | ManagerReply::Fork { .. }
             | ManagerReply::Confirmation { .. } => {}
             ManagerReply::Release { .. } => panic!("no scripted server asks for a release"),
             ManagerReply::Admin { request_id, body } => {

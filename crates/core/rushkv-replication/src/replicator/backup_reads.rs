@@ -2,6 +2,7 @@
 
 use rushkv_types::control::ManagerRequest;
 use rushkv_types::driver::Host;
+use rushkv_types::extension::Extensions;
 use rushkv_types::{Duration, Instant, PartitionId};
 
 use crate::protocol::backup_reads::{LONG_CACHE_LIFETIME, SHORT_CACHE_LIFETIME};
@@ -121,7 +122,8 @@ impl Replicator {
             Some(due_at) if due_at > now => return context.clock.now + (due_at - now),
             Some(_) => {
                 let is_retry = context.confirmation.record_request(round, now);
-                self.send_to_manager(host, ManagerRequest::Confirmation { round }, is_retry);
+                let extensions = Extensions::default().with(&context.map.get_point());
+                self.send_to_manager(host, ManagerRequest::Confirmation { round, extensions }, is_retry);
             }
             None => {}
         }

@@ -97,6 +97,7 @@ impl Replicator {
         Box::new(Checkpoint {
             store_record,
             versions: state.versions,
+            map: context.log.map.capture_update(&context.map),
             extensions: state.extensions.clone(),
             updates,
             retired: std::mem::take(&mut state.retired),
@@ -120,6 +121,7 @@ impl Replicator {
             self.context.log.file.trim_segments(host, log_position);
         }
         if matches!(state.stage, Stage::Idle) && state.is_due(now, &self.context.settings) {
+            self.log_deferred_map();
             let (log_position, batch) = self.context.log.file.mark_position();
             self.context.checkpoint.stage = Stage::Waiting(self.capture_checkpoint(log_position), batch, now);
         }

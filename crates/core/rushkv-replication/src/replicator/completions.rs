@@ -50,6 +50,7 @@ impl Replicator {
                 replica.handle_sync(context, mark);
             }
         }
+        self.record_map_sync();
     }
 
     fn handle_completion(&mut self, host: &mut dyn Host, completion: Completion) {

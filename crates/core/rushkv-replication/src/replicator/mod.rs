@@ -7,6 +7,7 @@ mod configurations;
 mod feature_version;
 mod former_times;
 mod frame_relay;
+mod history;
 mod link_check;
 mod log_markers;
 mod map_relay;
@@ -111,7 +112,7 @@ impl Replicator {
         let member = Member { store: recovered.store.unwrap_or(StoreId(random.draw_u64())), incarnation: 0 };
         let mut replicator = Self {
             boot_id: random.draw_u64(),
-            context: Context::new(settings, member, SharedLog::new(log), random),
+            context: Context::new(settings, member, SharedLog::new(log, recovered.map), random),
             replicas: Replicas::default(),
             map_relay: MapRelay::default(),
             promise: Promise::read_from(storage.disk)?,

@@ -105,7 +105,11 @@ impl Replicator {
             ManagerReply::Confirmation { member, round, revision } if member == self.context.member => {
                 self.record_confirmation(Some((round, revision)))
             }
+            ManagerReply::Fork { store, point, may_rejoin } if store == own_store => {
+                self.handle_fork(host, point, may_rejoin)
+            }
             ManagerReply::Heartbeat { .. }
+            | ManagerReply::Fork { .. }
             | ManagerReply::Confirmation { .. }
             | ManagerReply::StoreInUse { .. }
             | ManagerReply::Release { .. } => {}
@@ -149,8 +153,8 @@ impl Replicator {
         }
     }
 
-    /// Requires a later map than `delta` if a log has an epoch above its configuration. The map is not stored, so after a
-    /// restart only the logs can expose outdated managers. The heartbeats then stop them.
+    /// Requires a later map than `delta` if a log has an epoch above its configuration. No map is stored at feature version 0, so
+    /// after a restart only the logs can expose outdated managers. The heartbeats then stop them.
     fn detect_outdated_map(&mut self, delta: &MapDelta) {
         if self.is_registered() || delta.revision < self.promise.min_revision {
             return;
@@ -170,10 +174,22 @@ impl Replicator {
         }
     }
 
-    pub(crate) fn handle_map_delta(&mut self, host: &mut dyn Host, delta: MapDelta) {
-        self.detect_outdated_map(&delta);
+    /// Returns whether `delta` is from managers that are neither rolled back nor replaced.
+    fn admit_delta(&mut self, host: &mut dyn Host, delta: &MapDelta) -> bool {
+        if self.contradicts_stored_map(delta) {
+            host.count_event("replication_map_of_other_history_ignored");
+            return false;
+        }
+        self.detect_outdated_map(delta);
         if delta.revision < self.promise.min_revision {
-            return host.count_event("replication_map_of_former_managers_ignored");
+            host.count_event("replication_map_of_former_managers_ignored");
+        }
+        delta.revision >= self.promise.min_revision
+    }
+
+    pub(crate) fn handle_map_delta(&mut self, host: &mut dyn Host, delta: MapDelta) {
+        if !self.admit_delta(host, &delta) {
+            return;
         }
         let has_history = !self.is_registered() && self.has_history();
         let context = &mut self.context;
@@ -186,6 +202,7 @@ impl Replicator {
             context.count_event("replication_map_gap");
             context.manager.request_contact();
         }
+        let changed_stores = context.map.list_changed_stores(&delta.stores);
         let was_unplaced = context.map.partitions.is_empty();
         let Some(partitions) = context.map.apply_delta(delta) else { return };
         self.map_relay.record_changes(&context.map, &partitions, has_store_changes);
@@ -228,6 +245,7 @@ impl Replicator {
             self.log_markers.update_lost_members(context, changed_partitions);
         }
         self.adopt_versions(self.context.map.get_versions());
+        self.store_map(changed_stores, &partitions);
         if was_registered && !has_store_changes {
             self.apply_configurations(partitions.iter().copied());
         } else if was_registered {
@@ -252,6 +270,7 @@ impl Replicator {
             return;
         };
         self.log_markers.remove_unneeded_markers(&mut self.context);
+        self.log_deferred_map();
         let collected = self.collect_positions();
         let positions_revision = if collected.is_some() { self.context.map.revision } else { 0 };
         let (positions, unsynced_partitions) = collected.unwrap_or_default();
@@ -276,7 +295,7 @@ impl Replicator {
             unreachable_learners: self.list_unreachable_learners(),
             link_report: Some(self.link_check.report.clone()),
             has_clock_disagreement,
-            extensions: self.build_version_extensions(),
+            extensions: self.build_version_extensions().with(&self.build_history_report()),
         };
         self.send_to_manager(host, ManagerRequest::Heartbeat(heartbeat), false);
         let context = &self.context;

@@ -47,9 +47,11 @@ impl Replicator {
         });
         let incarnation =
             Some(context.checkpoint.first_intact_incarnation).filter(|n| *n != UNKNOWN_INCARNATION);
-        let map = (context.map.revision > map_revision).then(|| context.map.clone());
+        let latest_map = self.get_latest_map();
+        let map = (latest_map.revision > map_revision).then(|| latest_map.clone());
         let mut extensions = map.as_ref().map(ClusterMap::collect_extensions).unwrap_or_default();
-        // A restarted server has no map, but knows the versions.
+        extensions.set(&self.build_history_report());
+        // A server may know the versions without having a map.
         context.checkpoint.versions.merge_with(context.map.get_versions()).write_to(&mut extensions);
         let report = SurveyReport {
             survey_id,
@@ -67,7 +69,7 @@ impl Replicator {
             cluster: context.checkpoint.cluster,
             sender: context.member,
             reply_address: context.settings.info.peer_address.clone(),
-            map_revision: context.map.revision,
+            map_revision: latest_map.revision,
             request: ManagerRequest::SurveyReport(Box::new(report)),
         };
         host.send_frame(manager, FrameLane::Control, &encode_frame(FrameKind::ToManager, &message));

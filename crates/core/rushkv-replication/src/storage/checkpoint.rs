@@ -5,6 +5,7 @@ use crate::EntryRange;
 use crate::storage::catalog::{
     LogStart, ReplicaRecord, STORE_KEY, StoreRecord, build_replica_key, encode_record,
 };
+use crate::storage::stored_map::MapUpdate;
 use rushkv_types::extension::Extensions;
 use rushkv_types::storage::{
     ApplyPayloads, Engine, PartWriter, SnapshotId, StorageResult, WriteBatch, get_replica_range,
@@ -47,6 +48,7 @@ pub(crate) struct Checkpoint {
     pub versions: ClusterVersions,
     /// The extensions of the store record.
     pub extensions: Extensions,
+    pub map: MapUpdate,
     /// Sorted by replica id.
     pub updates: Vec<ReplicaUpdate>,
     pub retired: Vec<ReplicaId>,
@@ -83,6 +85,7 @@ impl Checkpoint {
     /// Encodes one record at a time, because the tails of all replicas together can be large.
     fn write_catalog(&self, writer: &mut PartWriter<'_>) -> StorageResult<()> {
         self.retired.iter().for_each(|&replica| writer.delete_range(get_replica_range(replica)));
+        self.map.write_to(writer)?;
         let deletions = self.retired.iter().map(|&replica| (replica, None));
         let mut records: Vec<_> =
             deletions.chain(self.updates.iter().map(|update| (update.replica, Some(update)))).collect();

@@ -8,5 +8,6 @@ pub(crate) mod quarantine;
 pub(crate) mod recovery;
 pub(crate) mod salvage;
 pub(crate) mod shared_log;
+pub(crate) mod stored_map;
 pub(crate) mod sync_pacing;
 pub(crate) mod write_limit;

@@ -14,6 +14,7 @@ use crate::storage::catalog::{
 };
 use crate::storage::entries::{EntryLog, EntryRange, MAX_VERSION};
 use crate::storage::shared_log::LogRecord;
+use crate::storage::stored_map::StoredMap;
 
 pub(crate) struct RecoveredReplica {
     pub id: ReplicaId,
@@ -61,6 +62,7 @@ pub struct RecoveredStore {
     pub(crate) log_position: Option<LogPosition>,
     pub(crate) replicas: BTreeMap<PartitionId, RecoveredReplica>,
     pub(crate) retired: Vec<ReplicaId>,
+    pub(crate) map: StoredMap,
     /// The snapshots that the log may install.
     complete_snapshots: BTreeSet<ReplicaId>,
     /// The engine is older than the log, which is then usable only up to the first snapshot that the engine lacks.
@@ -179,6 +181,7 @@ impl RecoveredStore {
                 self.install_replica(partition, replica)?
             }
             LogRecord::Probe => {}
+            LogRecord::Map => self.map.replay_delta(bytes)?,
             LogRecord::Append { partition, entry, commit_version } => {
                 let is_connected = |replica: &&mut RecoveredReplica| {
                     entry.version > replica.commit_version.max(commit_version)
@@ -223,6 +226,7 @@ fn read_catalog_and_log(storage: Storage<'_>, is_catalog_complete: bool) -> Stor
         versions,
         extensions,
         log_position: Some(record.log_position),
+        map: StoredMap::read_from(storage.engine)?,
         ..RecoveredStore::default()
     };
     let mut result = Ok(());

@@ -7,7 +7,7 @@ use rushkv_log::Log;
 use rushkv_types::storage::{
     Engine, LostTables, Scan, Storage, StorageError, StorageResult, WriteBatch, get_replica_range,
 };
-use rushkv_types::{JobProgress, PartitionId, ReplicaId};
+use rushkv_types::{ClusterMap, JobProgress, PartitionId, ReplicaId};
 
 use super::catalog::{REPLICA_KEY_PREFIX, STORE_KEY, StoreRecord, UNKNOWN_INCARNATION};
 use super::checkpoint::{Checkpoint, ReplicaUpdate};
@@ -27,7 +27,7 @@ pub fn discard_incomplete_replicas(
         return Err(build_refusal());
     }
     delete_outdated_records(storage.engine, lost_tables)?;
-    let recovered = read_incomplete_store(storage)?;
+    let mut recovered = read_incomplete_store(storage)?;
     let (mut updates, mut retired) = (Vec::new(), recovered.retired);
     for (partition, replica) in recovered.replicas {
         match lost_tables.overlaps_range(&get_replica_range(replica.id)) {
@@ -50,6 +50,7 @@ pub fn discard_incomplete_replicas(
     let checkpoint = Checkpoint {
         store_record,
         versions: recovered.versions,
+        map: recovered.map.capture_update(&ClusterMap::default()),
         extensions: recovered.extensions,
         updates,
         retired,

@@ -7,6 +7,7 @@ use rushkv_types::frame::append_value;
 use rushkv_types::{Duration, EntryId, Epoch, PartitionId, ReplicaId, Version};
 use serde::{Deserialize, Serialize};
 
+use super::stored_map::StoredMap;
 use super::sync_pacing::SyncPacer;
 use crate::clock::RunTime;
 
@@ -26,6 +27,8 @@ pub(crate) enum LogRecord {
     StartLog { partition: PartitionId, base: EntryId, recovery_epoch: Epoch },
     /// Gives a log replica the engine keys of `replica`, which hold the entries up to `applied`. Later entries stay.
     Attach { partition: PartitionId, replica: ReplicaId, applied: EntryId },
+    /// Changes the stored map. A delta follows.
+    Map,
 }
 
 /// Becomes the replica's durable version when its batch is synced.
@@ -40,6 +43,7 @@ pub(crate) struct SyncMark {
 pub(crate) struct SharedLog {
     pub file: Log,
     pub pacer: SyncPacer,
+    pub map: StoredMap,
     marks: VecDeque<(BatchNumber, SyncMark)>,
     /// Each unsynced batch, with the time of its first record.
     batches: VecDeque<(BatchNumber, RunTime)>,
@@ -51,9 +55,10 @@ pub(crate) struct SharedLog {
 }
 
 impl SharedLog {
-    pub fn new(file: Log) -> Self {
+    pub fn new(file: Log, map: StoredMap) -> Self {
         Self {
             file,
+            map,
             pacer: SyncPacer::default(),
             marks: VecDeque::new(),
             batches: VecDeque::new(),
@@ -72,6 +77,9 @@ impl SharedLog {
     /// Buffers a record and returns its size.
     #[inline]
     pub fn append_record(&mut self, record: &LogRecord, payload: &[u8], mark: SyncMark, now: RunTime) -> u64 {
+        if self.map.has_deferred_deltas() {
+            self.append_map_records(now);
+        }
         self.header.clear();
         append_value(&mut self.header, record);
         let batch = self.file.append_record(&[&self.header, payload]);
@@ -79,10 +87,20 @@ impl SharedLog {
             Some(last) if last.0 == batch && last.1.generation == mark.generation => last.1 = mark,
             _ => self.marks.push_back((batch, mark)),
         }
-        if self.batches.back().is_none_or(|last| last.0 != batch) {
-            self.batches.push_back((batch, now));
-        }
+        record_batch(&mut self.batches, batch, now);
         (self.header.len() + payload.len()) as u64
+    }
+
+    /// Buffers the deferred changes of the map.
+    #[cold]
+    pub fn append_map_records(&mut self, now: RunTime) {
+        self.header.clear();
+        append_value(&mut self.header, &LogRecord::Map);
+        self.map.log_deferred_deltas(|delta| {
+            let batch = self.file.append_record(&[&self.header, &delta]);
+            record_batch(&mut self.batches, batch, now);
+            batch
+        });
     }
 
     /// Buffers a [`LogRecord::Probe`] and returns its size.
@@ -107,5 +125,12 @@ impl SharedLog {
     /// Returns the oldest unsynced batch and the time of its first record.
     pub fn get_oldest_unsynced(&self) -> Option<(BatchNumber, RunTime)> {
         self.batches.front().copied()
+    }
+}
+
+#[inline]
+fn record_batch(batches: &mut VecDeque<(BatchNumber, RunTime)>, batch: BatchNumber, now: RunTime) {
+    if batches.back().is_none_or(|last| last.0 != batch) {
+        batches.push_back((batch, now));
     }
 }
