@@ -6,6 +6,7 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 
 use rushkv_runtime::MAX_TLS_HANDSHAKE_BYTES;
+use rushkv_runtime::security::NODE_CERTIFICATE_NAME;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, ReadBuf, Take};
 use tokio_rustls::TlsAcceptor;
 
@@ -34,7 +35,9 @@ pub async fn accept_tls(
     let stream = tokio::io::join(LimitedReader(reader.take(MAX_TLS_HANDSHAKE_BYTES as u64)), writer);
     let mut stream = tokio::time::timeout(HANDSHAKE_TIMEOUT, acceptor.accept(stream)).await??;
     stream.get_mut().0.reader_mut().0.set_limit(u64::MAX);
-    let server_name = stream.get_ref().1.server_name().map(str::to_owned);
+    let server_name = stream.get_ref().1.server_name();
+    // RushKV's own tools send the name that every node certificate has, which is no address.
+    let server_name = server_name.filter(|&name| name != NODE_CERTIFICATE_NAME).map(str::to_owned);
     Ok((stream, server_name))
 }
 
