@@ -210,6 +210,7 @@ const DEFINITIONS: &[CommandSpec] = &[
     define_server("rkv.export", -3, Access::Admin),
     define_server("rkv.hot", -2, Access::Admin),
     define_server("rkv.history", 4, Access::Admin),
+    define_server("rkv.dbsize", 1, Access::Read),
     define_server("rkv.partition", -3, Access::Connection),
 ];
 

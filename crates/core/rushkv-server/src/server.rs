@@ -14,11 +14,10 @@ use crate::admin::exports::{ExportCompletion, Exports};
 use crate::admin::hot_keys::HotKeySampler;
 use crate::admin::monitoring::Monitor;
 use crate::admin::slow_log::SlowLog;
+use crate::compat::departed_primaries::DepartedPrimaries;
 use crate::compat::forwarded_scans::ForwardedScans;
 use crate::compat::late_writes::ArrivalClock;
 use crate::compat::outages::Outages;
-use crate::compat::recent_primaries::{PrimariesWritten, RecentPrimaries};
-use crate::compat::scan_coverage::ScanCoverage;
 use crate::compat::scan_cursors::ScanCursors;
 use crate::compat::watch_notices::WatchNotices;
 use crate::executor::commits::UncommittedReplies;
@@ -76,9 +75,8 @@ pub struct Server {
     pub(crate) uncommitted: UncommittedReplies,
     pub(crate) outages: Outages,
     pub(crate) topology: Topology,
-    pub(crate) scan_coverage: ScanCoverage,
+    pub(crate) departed_primaries: DepartedPrimaries,
     pub(crate) scan_cursors: ScanCursors,
-    pub(crate) recent_primaries: RecentPrimaries,
     pub(crate) forwarded_scans: ForwardedScans,
     pub(crate) watch_notices: WatchNotices,
     pub(crate) departures: Departures,
@@ -120,12 +118,8 @@ impl Server {
         let mut random = Random::new(seed);
         let replicator =
             Replicator::open(settings.replication.clone(), apply_payloads, storage, random.draw_u64())?;
-        let recent_primaries = RecentPrimaries::read_from(storage.disk)?;
-        let inherited_partitions =
-            replicator.iter_partitions().chain(recent_primaries.partitions.iter().copied());
         Ok(Self {
-            scan_coverage: ScanCoverage::new(inherited_partitions),
-            recent_primaries,
+            departed_primaries: DepartedPrimaries::new(replicator.iter_partitions().collect()),
             replicator,
             store: Store::new(settings.store.clone(), random.draw_u64()),
             clients: Clients::new(&settings, random.draw_u64()),
@@ -341,7 +335,6 @@ impl Server {
                 self.monitor.reconfigurations.record_map(&self.replicator, &partitions, self.now);
                 partitions.iter().for_each(|&partition| self.waiting.wake_partition(partition));
                 self.publish_routes();
-                self.save_recent_primaries(host);
                 if !partitions.is_empty() {
                     self.publish_members(self.clients.subscribers.clone(), partitions.iter().copied());
                 }
@@ -374,14 +367,9 @@ impl Server {
     fn handle_job(&mut self, host: &mut dyn Host, output: JobOutput) {
         let foreign_output = self.replicator.handle_job(host, output);
         let foreign_output = foreign_output.and_then(|output| self.store.handle_job(host, output));
-        match foreign_output.map(|output| output.downcast::<PrimariesWritten>()) {
-            Some(Ok(result)) => self.handle_primaries_written(host, *result),
-            Some(Err(output)) => {
-                let completion =
-                    output.downcast::<ExportCompletion>().expect("every job output has an owner");
-                self.handle_export_completion(host, *completion);
-            }
-            None => {}
+        if let Some(output) = foreign_output {
+            let completion = output.downcast::<ExportCompletion>().expect("every job output has an owner");
+            self.handle_export_completion(host, *completion);
         }
     }
 
@@ -442,7 +430,7 @@ impl Server {
         self.expire_uncommitted_replies(host, self.now);
         self.mark_stalled_replies();
         self.cancel_abandoned_admin_requests(host);
-        self.retransmit_page_requests(host);
+        self.retransmit_forwarded_scans(host);
         self.topology.start_health_timeout(self.now);
         self.clients.detect_stalls(self.arrival_clock.adjust_time(self.now));
         while let Some((unauthenticated_since, id)) = self.clients.get_oldest_unauthenticated()
@@ -477,7 +465,7 @@ impl Server {
     fn get_sweep_deadline(&self) -> Instant {
         if self.waiting.get_request_count() > 0
             || self.uncommitted.get_reply_count() > 0
-            || self.forwarded_scans.has_requested_page()
+            || self.forwarded_scans.has_sent_request()
             || self.clients.has_paused_connection()
         {
             return self.next_sweep;

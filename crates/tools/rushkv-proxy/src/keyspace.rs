@@ -17,8 +17,6 @@ use super::{CommandResult, UNEXPECTED_REPLY, fetch_reply};
 /// A cursor is a slot, followed by this many bits of a hash. It fits a double, in which some clients keep it.
 const CURSOR_HASH_BITS: u32 = 32;
 const CURSOR_COUNT: u64 = (SLOT_COUNT as u64) << CURSOR_HASH_BITS;
-/// A proxy of release 0.2.0 put the partition above this many bits, and had position 0 at the start of each.
-const LEGACY_PARTITION_SHIFT: u32 = 48;
 /// One `SCAN` returns after this many calls, even if it has found fewer keys than `COUNT`.
 const MAX_CALLS_PER_SCAN: usize = 64;
 const PARALLEL_PARTITION_COUNT: usize = 64;
@@ -52,7 +50,7 @@ impl<'a> Keyspace<'a> {
 
     /// Returns the number of calls of `command`, if it calls all partitions at once.
     pub fn count_parallel_calls(&self, command: Command<'_>) -> Option<usize> {
-        matches!(command.spec.name, "dbsize" | "flushall" | "flushdb")
+        matches!(command.spec.name, "dbsize" | "rkv.dbsize" | "flushall" | "flushdb")
             .then_some(self.partition_count as usize)
     }
 
@@ -69,7 +67,7 @@ impl<'a> Keyspace<'a> {
             }
             ("keys", arguments) => write_keys(&self.list_keys(arguments[1]).await?, writer),
             ("randomkey", _) => writer.write_optional_bulk(self.draw_key().await?.as_deref()),
-            ("dbsize", _) => writer.write_integer(self.count_keys().await?),
+            ("dbsize" | "rkv.dbsize", _) => writer.write_integer(self.count_keys().await?),
             (_, [_, mode]) if !mode.eq_ignore_ascii_case(b"sync") && !mode.eq_ignore_ascii_case(b"async") => {
                 return Err(SYNTAX_ERROR.into());
             }
@@ -172,8 +170,7 @@ impl<'a> Keyspace<'a> {
     ) -> CommandResult<(u64, Vec<Vec<u8>>)> {
         let mut position = cursor % CURSOR_COUNT;
         let mut partition =
-            u64::from(get_partition((position >> CURSOR_HASH_BITS) as Slot, self.partition_count).0)
-                .max(cursor >> LEGACY_PARTITION_SHIFT);
+            u64::from(get_partition((position >> CURSOR_HASH_BITS) as Slot, self.partition_count).0);
         let mut keys = Vec::new();
         let (first_partition, mut calls) = (partition, VecDeque::new());
         for call_count in 0..MAX_CALLS_PER_SCAN {

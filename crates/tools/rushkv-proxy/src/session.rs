@@ -232,7 +232,7 @@ impl Session {
                     && (self.transaction.is_exclusive() || self.needs_watch_check())
             }
             "auth" | "hello" => !self.is_queueing,
-            "watch" | "scan" | "keys" | "randomkey" | "dbsize" | "flushall" | "flushdb" => {
+            "watch" | "scan" | "keys" | "randomkey" | "dbsize" | "rkv.dbsize" | "flushall" | "flushdb" => {
                 !self.is_queueing && self.is_authenticated()
             }
             _ => false,

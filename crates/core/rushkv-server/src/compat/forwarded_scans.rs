@@ -1,36 +1,39 @@
-//! Pages of `SCAN` and `KEYS` that this server fetches from the primary of a partition that it has lost.
+//! The parts of a command for the whole cluster: pages, counts and flushes that the primary of each partition executes for this server.
 //!
-//! The primary runs the page like the request of a client, so it is checked against the lease. It is a read, so lost and
-//! duplicated frames need only retransmission.
+//! The primary runs each like the request of a client. Pages and counts are reads, and a flush has an envelope, so lost and duplicated
+//! frames need only retransmission. A request follows the map until its timeout.
 //!
 //! The same frames carry the tokens of [`crate::compat::scan_cursors`] that a client may bring to another server. A lost one restarts a slot.
 
 use std::collections::BTreeMap;
 
 use rushkv_commands::{Command, ScanOptions};
+use rushkv_resp::native::Envelope;
 use rushkv_resp::{Reply, parse_integer, parse_reply};
 use rushkv_types::driver::{ConnectionId, FrameLane, Host};
-use rushkv_types::frame::{FrameKind, encode_frame, take_value};
+use rushkv_types::frame::{FrameKind, encode_frame, split_frame, take_value};
 use rushkv_types::{
-    Address, ClusterId, Duration, Instant, PartitionId, Random, SLOT_COUNT, Version, get_partition,
+    Address, ClusterId, Duration, Instant, PartitionId, Random, SLOT_COUNT, Version, WallTime, get_partition,
 };
 use serde::{Deserialize, Serialize};
 
 use crate::Server;
-use crate::compat::scan_cursors::{get_slot, is_stateless};
+use crate::compat::scan_cursors::{get_slot, is_cluster_cursor};
 use crate::executor::execution::Submission;
 use crate::executor::request::{Destination, Operation, Origin, visit_commands};
 use crate::executor::tasks::CURSOR_SLOT_SHIFT;
 use crate::frontend::clients::PEER_CONNECTION_ID;
 
 const RETRANSMISSION_INTERVAL: Duration = Duration::from_millis(200);
-/// The number of pages in progress for other servers, beyond which their requests are dropped.
-const MAX_SERVED_PAGE_COUNT: usize = 1024;
+/// The number of requests in progress for other servers, beyond which further ones are dropped.
+const MAX_SERVED_REQUEST_COUNT: usize = 16_384;
+/// The memory of a request without a command, with its frame.
+pub(crate) const FORWARDED_REQUEST_BYTES: usize = 256;
 
 /// The body of a [`FrameKind::KeyScan`] frame.
 #[derive(Serialize, Deserialize)]
 enum Message<'a> {
-    Request {
+    Page {
         cluster: Option<ClusterId>,
         request_id: u64,
         reply_address: &'a str,
@@ -39,46 +42,85 @@ enum Message<'a> {
         /// The `SCAN` command that carries the options.
         command: &'a [u8],
     },
-    /// A RESP page or error.
+    /// The RESP reply to a request.
     Reply { request_id: u64, reply: &'a [u8] },
-    /// `token` stands for `position`, and is the result of the page at `used_cursor`. Earlier releases ignore it.
+    /// `token` stands for `position`, and is the result of the page at `used_cursor`.
     Token { cluster: Option<ClusterId>, token: u64, position: u64, used_cursor: u64 },
+    /// A server of feature version 0 may drop this message, and its command then fails.
+    Operation {
+        cluster: Option<ClusterId>,
+        request_id: u64,
+        reply_address: &'a str,
+        partition: PartitionId,
+        operation: PartitionOperation,
+    },
 }
 
-struct RequestedPage {
+/// An operation on all keys of a partition.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) enum PartitionOperation {
+    Count,
+    /// The request id and `expires_at` form its envelope.
+    Flush {
+        expires_at: WallTime,
+    },
+}
+
+/// The type of the reply that a request expects.
+#[derive(Clone, Copy)]
+enum ReplyKind {
+    Page,
+    Count,
+    Status,
+}
+
+struct SentRequest {
     connection: ConnectionId,
     partition: PartitionId,
+    reply_kind: ReplyKind,
     frame: Vec<u8>,
     started_at: Instant,
     sent_at: Instant,
 }
 
-/// The pages in progress, by their random request ids.
+/// The requests in progress, by their random ids.
 pub(crate) struct ForwardedScans {
-    requested_pages: BTreeMap<u64, RequestedPage>,
-    /// The peer address that awaits each page of this server.
+    sent_requests: BTreeMap<u64, SentRequest>,
+    /// The peer address that awaits each reply of this server.
     reply_addresses: BTreeMap<u64, Address>,
     random: Random,
 }
 
 impl ForwardedScans {
     pub(crate) fn new(random: Random) -> Self {
-        Self { requested_pages: BTreeMap::new(), reply_addresses: BTreeMap::new(), random }
+        Self { sent_requests: BTreeMap::new(), reply_addresses: BTreeMap::new(), random }
     }
 
-    pub(crate) fn has_requested_page(&self) -> bool {
-        !self.requested_pages.is_empty()
+    pub(crate) fn has_sent_request(&self) -> bool {
+        !self.sent_requests.is_empty()
     }
 }
 
-/// Returns whether `reply` is a page, or an error other than a redirect, which a retransmission follows.
-fn is_final_reply(reply: &[u8]) -> bool {
+/// Returns whether `reply` is a result of `kind`, or an error that no retransmission should follow.
+fn is_final_reply(kind: ReplyKind, reply: &[u8]) -> bool {
     let Ok(Some((reply, _))) = parse_reply(reply) else { return false };
-    match (reply.as_array(), reply.as_error()) {
-        (Some([Reply::Bulk(cursor), Reply::Array(_)]), _) => parse_integer(cursor)
-            .is_some_and(|cursor| (0..i64::from(SLOT_COUNT) << CURSOR_SLOT_SHIFT).contains(&cursor)),
-        (_, error) => error.is_some_and(|message| !message.starts_with(b"MOVED")),
+    match (kind, reply.as_error()) {
+        (_, Some(message)) if message.starts_with(b"MOVED") => false,
+        (ReplyKind::Status, Some(message)) => {
+            !["TRYAGAIN", "TIMEDOUT", "UNCERTAIN"].iter().any(|code| message.starts_with(code.as_bytes()))
+        }
+        (_, Some(_)) => true,
+        (ReplyKind::Page, None) => {
+            matches!(reply.as_array(), Some([Reply::Bulk(cursor), Reply::Array(_)]) if parse_integer(cursor)
+                .is_some_and(|cursor| (0..i64::from(SLOT_COUNT) << CURSOR_SLOT_SHIFT).contains(&cursor)))
+        }
+        (ReplyKind::Count, None) => reply.as_integer().is_some_and(|count| count >= 0),
+        (ReplyKind::Status, None) => reply.as_bytes() == Some(b"OK"),
     }
+}
+
+fn create_task_origin(connection: ConnectionId) -> Origin {
+    Origin { destination: Destination::Task, ..Origin::new_ordered(connection) }
 }
 
 impl Server {
@@ -93,75 +135,137 @@ impl Server {
         host.count_event("server_key_scan_forwarded");
         let (cluster, request_id) = (self.replicator.get_cluster(), self.forwarded_scans.random.draw_u64());
         let reply_address = &self.settings.replication.info.peer_address;
-        let message = Message::Request { cluster, request_id, reply_address, partition, position, command };
+        let message = Message::Page { cluster, request_id, reply_address, partition, position, command };
         let frame = encode_frame(FrameKind::KeyScan, &message);
-        let page = RequestedPage { connection, partition, frame, started_at: self.now, sent_at: self.now };
-        self.transmit_request(host, request_id, page);
+        let (reply_kind, started_at, sent_at) = (ReplyKind::Page, self.now, self.now);
+        let request = SentRequest { connection, partition, reply_kind, frame, started_at, sent_at };
+        self.transmit_request(host, request_id, request);
     }
 
-    fn transmit_request(&mut self, host: &mut dyn Host, request_id: u64, page: RequestedPage) {
+    /// Has the primary of `partition`, which may be this server, execute `operation`. Passes the reply to the task of `connection`.
+    pub(crate) fn request_operation(
+        &mut self,
+        host: &mut dyn Host,
+        connection: ConnectionId,
+        partition: PartitionId,
+        operation: PartitionOperation,
+    ) {
+        let (cluster, request_id) = (self.replicator.get_cluster(), self.forwarded_scans.random.draw_u64());
+        let reply_address = &self.settings.replication.info.peer_address;
+        let message = Message::Operation { cluster, request_id, reply_address, partition, operation };
+        let frame = encode_frame(FrameKind::KeyScan, &message);
+        let reply_kind = match operation {
+            PartitionOperation::Count => ReplyKind::Count,
+            PartitionOperation::Flush { .. } => ReplyKind::Status,
+        };
+        let (started_at, sent_at) = (self.now, self.now);
+        let request = SentRequest { connection, partition, reply_kind, frame, started_at, sent_at };
+        self.transmit_request(host, request_id, request);
+    }
+
+    fn transmit_request(&mut self, host: &mut dyn Host, request_id: u64, request: SentRequest) {
         let map = self.replicator.get_map();
-        let primary = &map.stores[&map.partitions[page.partition].primary.store];
-        host.send_frame(&primary.info.peer_address, FrameLane::Bulk, &page.frame);
-        self.forwarded_scans.requested_pages.insert(request_id, RequestedPage { sent_at: self.now, ..page });
+        let address = map.stores[&map.partitions[request.partition].primary.store].info.peer_address.clone();
+        let frame = request.frame.clone();
+        self.forwarded_scans.sent_requests.insert(request_id, SentRequest { sent_at: self.now, ..request });
+        self.deliver_frame(host, &address, &frame);
+    }
+
+    fn deliver_frame(&mut self, host: &mut dyn Host, address: &str, frame: &[u8]) {
+        if address != self.settings.replication.info.peer_address {
+            return host.send_frame(address, FrameLane::Bulk, frame);
+        }
+        let (_, body) = split_frame(frame).expect("this server has encoded the frame");
+        self.handle_scan_frame(host, body);
     }
 
     /// Repeats or ends the requests that have no reply.
-    pub(crate) fn retransmit_page_requests(&mut self, host: &mut dyn Host) {
-        let is_due = |_: &u64, page: &mut RequestedPage| self.now - page.sent_at >= RETRANSMISSION_INTERVAL;
-        let due_pages: Vec<_> = self.forwarded_scans.requested_pages.extract_if(.., is_due).collect();
-        for (request_id, page) in due_pages {
-            let origin = Origin { destination: Destination::Task, ..Origin::new_ordered(page.connection) };
-            if self.now - page.started_at >= self.settings.hold_timeout {
-                self.refuse_request(host, origin, page.partition, "has a primary that does not answer");
-            } else if self.is_map_primary(page.partition) {
-                // The task repeats a page that was redirected.
-                self.send_error(host, origin, "MOVED");
-            } else if self.clients.get_connection(page.connection).is_some() {
-                self.transmit_request(host, request_id, page);
+    pub(crate) fn retransmit_forwarded_scans(&mut self, host: &mut dyn Host) {
+        let is_due =
+            |_: &u64, request: &mut SentRequest| self.now - request.sent_at >= RETRANSMISSION_INTERVAL;
+        let due_requests: Vec<_> = self.forwarded_scans.sent_requests.extract_if(.., is_due).collect();
+        for (request_id, request) in due_requests {
+            // A flush must end before its library repeats it, because the application then writes again.
+            let timeout = match request.reply_kind {
+                ReplyKind::Status => self.settings.reply_timeout,
+                ReplyKind::Page | ReplyKind::Count => self.settings.hold_timeout,
+            };
+            if self.now - request.started_at >= timeout {
+                let message = format!("TRYAGAIN partition {} has no primary that answers", request.partition);
+                self.send_error(host, create_task_origin(request.connection), message);
+            } else if self.clients.get_connection(request.connection).is_some() {
+                self.transmit_request(host, request_id, request);
             }
         }
     }
 
+    /// Records a request of another server, and returns the origin of its reply, unless the request must be dropped.
+    fn admit_forwarded_request(
+        &mut self,
+        (cluster, partition): (Option<ClusterId>, PartitionId),
+        request_id: u64,
+        reply_address: &str,
+    ) -> Option<Origin> {
+        let reply_addresses = &mut self.forwarded_scans.reply_addresses;
+        if cluster != self.replicator.get_cluster()
+            || partition.to_index() >= self.replicator.get_map().partitions.len()
+            || reply_addresses.len() >= MAX_SERVED_REQUEST_COUNT
+            || reply_addresses.contains_key(&request_id)
+        {
+            return None;
+        }
+        reply_addresses.insert(request_id, reply_address.to_owned());
+        Some(Origin { destination: Destination::Peer(request_id), ..Origin::new_ordered(PEER_CONNECTION_ID) })
+    }
+
     pub(crate) fn handle_scan_frame(&mut self, host: &mut dyn Host, mut body: &[u8]) {
         match take_value(&mut body) {
-            Ok(Message::Request { cluster, request_id, reply_address, partition, position, command }) => {
-                let reply_addresses = &self.forwarded_scans.reply_addresses;
-                if cluster != self.replicator.get_cluster()
-                    || partition.to_index() >= self.replicator.get_map().partitions.len()
-                    || reply_addresses.len() >= MAX_SERVED_PAGE_COUNT
-                    || reply_addresses.contains_key(&request_id)
-                {
-                    return;
-                }
-                let origin = Origin {
-                    destination: Destination::Peer(request_id),
-                    ..Origin::new_ordered(PEER_CONNECTION_ID)
-                };
+            Ok(Message::Page { cluster, request_id, reply_address, partition, position, command }) => {
                 let submit_scan = |commands: &[Command<'_>]| {
                     if let [scan] = commands
                         && scan.spec.name == "scan"
                         && let Ok(ScanOptions { cursor, .. }) = ScanOptions::parse_key_scan(scan.arguments)
+                        && let Some(origin) =
+                            self.admit_forwarded_request((cluster, partition), request_id, reply_address)
                     {
                         // A sender that is no member does not know the tokens of other servers.
-                        let token_position =
-                            self.scan_cursors.find_position(cursor, true).filter(|_| is_stateless(cursor));
-                        let position = position.max(token_position.unwrap_or(0));
-                        self.forwarded_scans.reply_addresses.insert(request_id, reply_address.to_owned());
-                        let submission =
-                            Submission::new(origin, Operation::ScanKeys(position), command, commands);
+                        let token_position = self
+                            .scan_cursors
+                            .find_position(cursor, true)
+                            .filter(|_| is_cluster_cursor(cursor));
+                        let operation = Operation::ScanKeys(position.max(token_position.unwrap_or(0)));
+                        let submission = Submission::new(origin, operation, command, commands);
                         self.submit_operation(host, partition, submission);
                     }
                 };
                 visit_commands(command, submit_scan).ok();
             }
+            Ok(Message::Operation { cluster, request_id, reply_address, partition, operation }) => {
+                let Some(origin) =
+                    self.admit_forwarded_request((cluster, partition), request_id, reply_address)
+                else {
+                    return;
+                };
+                let submission = match operation {
+                    PartitionOperation::Count => Submission::new(origin, Operation::CountKeys, &[], &[]),
+                    PartitionOperation::Flush { expires_at } => Submission {
+                        envelope: Some(Envelope {
+                            client_id: request_id,
+                            session_slot: 0,
+                            sequence: 1,
+                            expires_at,
+                        }),
+                        ..Submission::new(origin, Operation::Clear, &[], &[])
+                    },
+                };
+                self.submit_operation(host, partition, submission);
+            }
             Ok(Message::Reply { request_id, reply }) => {
-                if is_final_reply(reply)
-                    && let Some(page) = self.forwarded_scans.requested_pages.remove(&request_id)
+                let sent_requests = &mut self.forwarded_scans.sent_requests;
+                if sent_requests.get(&request_id).is_some_and(|sent| is_final_reply(sent.reply_kind, reply))
+                    && let Some(request) = sent_requests.remove(&request_id)
                 {
-                    let origin =
-                        Origin { destination: Destination::Task, ..Origin::new_ordered(page.connection) };
-                    self.send_reply(host, origin, Version::NONE, reply);
+                    self.send_reply(host, create_task_origin(request.connection), Version::NONE, reply);
                 }
             }
             Ok(Message::Token { cluster, token, position, used_cursor }) => {
@@ -181,12 +285,13 @@ impl Server {
         self.send_frame_to_members(host, partition, &encode_frame(FrameKind::KeyScan, &message));
     }
 
-    pub(crate) fn send_page(&mut self, host: &mut dyn Host, request_id: u64, reply: &[u8]) {
+    /// Answers the request with `request_id` that a server has forwarded.
+    pub(crate) fn answer_forwarded_scan(&mut self, host: &mut dyn Host, request_id: u64, reply: &[u8]) {
         let address =
-            self.forwarded_scans.reply_addresses.remove(&request_id).expect("a page is answered once");
-        host.send_frame(
+            self.forwarded_scans.reply_addresses.remove(&request_id).expect("a request is answered once");
+        self.deliver_frame(
+            host,
             &address,
-            FrameLane::Bulk,
             &encode_frame(FrameKind::KeyScan, &Message::Reply { request_id, reply }),
         );
     }

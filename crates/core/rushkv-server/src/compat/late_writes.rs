@@ -165,7 +165,7 @@ impl Server {
     pub(crate) fn compute_late_times(&self, submission: &Submission<'_>) -> LateTimes {
         let Submission { origin, operation, commands, .. } = *submission;
         let is_write = operation == Operation::Clear || commands.iter().any(|command| command.is_write());
-        let is_native = matches!(origin.destination, Destination::Tag(_));
+        let is_native = matches!(origin.destination, Destination::Tag(_) | Destination::Peer(_));
         let is_proxy_pop = || {
             matches!(operation, Operation::Transaction(_))
                 && matches!(commands, [command] if command.get_blocking_condition().is_some())
@@ -185,6 +185,12 @@ impl Server {
             false => (deadline.min(self.input_arrived_at + self.settings.late_write_timeout), deadline),
         };
         LateTimes { start_deadline: deadline, reset_deadline, late_at }
+    }
+
+    /// Returns whether the command that is being parsed is late, and the input of the connection `id` has ended or may have.
+    pub(crate) fn is_command_abandoned(&self, id: ConnectionId) -> bool {
+        self.input_age >= self.settings.late_write_timeout
+            && (self.arrival_clock.freeze.is_some() || self.clients.has_input_ended(id))
     }
 
     /// Returns whether the request of `origin` must get no error that clients retry by themselves.

@@ -240,7 +240,7 @@ impl Server {
     ) -> bool {
         let (PipelineRole::SeparateWrite, Some(departure_revision), Some(connection)) = (
             origin.pipeline_role,
-            self.scan_coverage.find_foreign_departure(partition, self.now),
+            self.departed_primaries.find_foreign_departure(partition, self.now),
             self.clients.modify_connection(origin.connection),
         ) else {
             return false;

@@ -2,17 +2,14 @@
 
 use rushkv_resp::native::ReadMode;
 use rushkv_types::driver::Host;
-use rushkv_types::{Duration, Instant, Member, PartitionId, StoreId, get_slot_range};
+use rushkv_types::{Duration, Instant, Member, PartitionId, StoreId};
 
 use crate::Server;
 use crate::executor::request::{Destination, Origin, RequestHeader, WatchRole};
-use crate::frontend::local::{CommandResult, Invocation};
 use crate::frontend::topology::split_address;
 
 /// The time for which a backup must have left a probe unanswered to count as unreachable.
 const MIN_SILENCE_DURATION: Duration = Duration::from_secs(1);
-/// GLIDE has no call that reloads the slot map. By default it does so every 60 s.
-const GLIDE_RELOAD_TIMEOUT: Duration = Duration::from_secs(90);
 
 /// The primaries that `MOVED` has named to the replica reads of a connection, at one revision of the map.
 #[derive(Default)]
@@ -34,40 +31,6 @@ pub(crate) fn matches_library(library_name: &str, names: &[&str]) -> bool {
 }
 
 impl Server {
-    /// Refuses `DBSIZE`, a flush or, with `is_keys`, `KEYS` if the caller may not send it to the primary of a lost partition.
-    pub(crate) fn check_slot_map(&mut self, call: &Invocation<'_>, is_keys: bool) -> CommandResult {
-        let (map, led_partition) =
-            (self.replicator.get_map(), self.iter_led_partitions(PartitionId::FIRST).next());
-        let connection = self.clients.modify_connection(call.connection).expect("the caller is connected");
-        let library_name = &connection.description.library_name;
-        if !connection.revisions.is_warning_due(self.now) {
-            if !self.scan_coverage.has_loss_to_unknown_server(connection, is_keys, self.now) {
-                return Ok(());
-            }
-            // These libraries reload the slot map only after `MOVED`. They then repeat the command here, and get the warning.
-            if matches_library(library_name, &["node-redis", "redis-rs"]) {
-                connection.revisions.is_warning_pending = true;
-                let slots =
-                    get_slot_range(led_partition.unwrap_or(PartitionId::FIRST), map.get_partition_count());
-                let (own_host, port) = split_address(&self.settings.replication.info.client_address);
-                return Err(format!("MOVED {} {own_host}:{port}", slots.start).into());
-            }
-        }
-        let can_reload = !matches_library(library_name, &["Glide"])
-            || self
-                .scan_coverage
-                .find_last_join_time()
-                .is_none_or(|time| self.now - time >= GLIDE_RELOAD_TIMEOUT);
-        connection.revisions.record_warning(can_reload.then_some(map.revision), self.now);
-        // After `CLUSTERDOWN`, redis-py reloads the slot map and starts again on all servers. Others repeat it on this one alone.
-        let code = if matches_library(library_name, &["redis-py", "valkey-py"]) {
-            "CLUSTERDOWN"
-        } else {
-            "UNCERTAIN"
-        };
-        Err(format!("{code} the slot map of this client may lack a server; reload it, and repeat the command on all servers").into())
-    }
-
     /// Returns whether the managers and all backups of a partition that this server leads have stopped answering.
     /// The cluster has then probably moved that partition, and this server cannot learn it. The primary of a partition
     /// whose members all work is not isolated, because clients need its slot map to reach that partition.

@@ -1,11 +1,11 @@
 //! Commands that are answered from the replies of internal requests: WATCH, and the commands that cover
-//! all partitions of which this server is the primary.
+//! many partitions.
 //!
 //! A connection has at most one task, and executes nothing else until it ends. The internal requests are
 //! held, timed out and checked against the lease like any other.
 //!
 //! The position of a SCAN is a slot and a hash, so it stays valid when primaries change.
-//! [`crate::compat::scan_coverage`] says which partitions a scan covers.
+//! [`crate::compat::keyspace_scope`] says which partitions a command covers.
 
 use std::ops::ControlFlow;
 
@@ -21,10 +21,9 @@ use rushkv_types::driver::{ConnectionId, Host};
 use rushkv_types::{PartitionId, SLOT_COUNT, Slot, Version, get_partition, get_slot_range};
 
 use crate::Server;
-use crate::compat::scan_coverage::BROADCAST_WINDOW;
-use crate::compat::scan_cursors::{
-    FORGOTTEN_SCAN_ERROR, ScanPlan, get_slot, get_slot_start, is_later_pass, is_stateless, needs_token,
-};
+use crate::compat::forwarded_scans::{FORWARDED_REQUEST_BYTES, PartitionOperation};
+use crate::compat::keyspace_scope::{COUNT_REFUSAL, Scope};
+use crate::compat::scan_cursors::{get_slot_start, is_cluster_cursor, is_partition_cursor, needs_token};
 use crate::executor::execution::Submission;
 use crate::executor::request::{Destination, Operation, Origin, Request, visit_commands};
 use crate::frontend::connection::Barrier;
@@ -34,7 +33,6 @@ use crate::frontend::local::{CommandResult, Invocation};
 pub(crate) const CURSOR_SLOT_SHIFT: u32 = 32;
 /// The number of partitions after which SCAN returns although it has found fewer keys than COUNT.
 const MAX_PARTITIONS_PER_SCAN: usize = 32;
-const UNKNOWN_CURSOR_ERROR: &str = "UNCERTAIN the cursor is from another server, or this one has forgotten it; repeat the scan on all servers";
 
 /// A command in progress.
 pub(crate) struct Task {
@@ -48,7 +46,8 @@ pub(crate) enum TaskKind {
     Watch,
     /// DBSIZE or FLUSHALL: the same operation on all partitions in parallel.
     Broadcast {
-        operation: Operation,
+        operation: PartitionOperation,
+        scope: Scope,
         remaining_count: usize,
         sum: u64,
         error: Option<String>,
@@ -64,7 +63,7 @@ pub(crate) struct Scan {
     sufficient_key_count: Option<usize>,
     /// The client's cursor.
     cursor: u64,
-    plan: ScanPlan,
+    scope: Scope,
     /// The arrival of the command. One confirmation of it by each peer covers all pages.
     arrival: Arrival,
     /// The partition and the position of the page in progress.
@@ -80,16 +79,24 @@ pub(crate) struct Scan {
 impl Task {
     pub(crate) fn get_memory_bytes(&self) -> usize {
         match &self.kind {
-            TaskKind::Watch | TaskKind::Broadcast { .. } => 0,
-            TaskKind::Scan(scan) => {
-                scan.frame.len() + scan.encoded_keys.capacity() + scan.plan.get_memory_bytes()
-            }
+            TaskKind::Watch => 0,
+            TaskKind::Broadcast { remaining_count, .. } => remaining_count * FORWARDED_REQUEST_BYTES,
+            TaskKind::Scan(scan) => scan.frame.len() + scan.encoded_keys.capacity(),
         }
     }
 }
 
 pub(crate) fn run_dbsize(server: &mut Server, call: &mut Invocation<'_>) -> CommandResult {
-    broadcast_operation(server, call, Operation::CountKeys)
+    server.get_partition_count()?;
+    if call.host.is_replica_port(call.connection) {
+        return Err("ERR a replica port stands for several primaries; use RKV.DBSIZE".into());
+    }
+    let scope = server.find_proven_share(call).ok_or(COUNT_REFUSAL)?;
+    broadcast_operation(server, call, PartitionOperation::Count, scope)
+}
+
+pub(crate) fn run_cluster_dbsize(server: &mut Server, call: &mut Invocation<'_>) -> CommandResult {
+    broadcast_operation(server, call, PartitionOperation::Count, Scope::Cluster)
 }
 
 pub(crate) fn run_flush(server: &mut Server, call: &mut Invocation<'_>) -> CommandResult {
@@ -98,27 +105,29 @@ pub(crate) fn run_flush(server: &mut Server, call: &mut Invocation<'_>) -> Comma
         [_, mode] if mode.eq_ignore_ascii_case(b"sync") || mode.eq_ignore_ascii_case(b"async") => {}
         _ => return Err(SYNTAX_ERROR.into()),
     }
-    broadcast_operation(server, call, Operation::Clear)
+    // The client may have repeated the flush elsewhere during a freeze of this server, and written again.
+    if server.is_command_abandoned(call.connection) {
+        return Err("TIMEDOUT the flush waited too long before its start; the request was not applied".into());
+    }
+    let expires_at =
+        server.replicator.get_wall_time(server.now) + server.settings.reply_timeout.as_millis() as u64;
+    broadcast_operation(server, call, PartitionOperation::Flush { expires_at }, Scope::Cluster)
 }
 
 fn broadcast_operation(
     server: &mut Server,
     call: &mut Invocation<'_>,
-    operation: Operation,
+    operation: PartitionOperation,
+    scope: Scope,
 ) -> CommandResult {
     server.get_partition_count()?;
-    if call.host.is_replica_port(call.connection) {
-        return Err(
-            "ERR a replica port stands for several primaries; send this command to each primary".into()
-        );
-    }
-    server.check_slot_map(call, false)?;
-    let partitions: Vec<_> = server.iter_led_partitions(PartitionId::FIRST).collect();
+    let partitions: Vec<_> = server.iter_scope(scope, PartitionId::FIRST).collect();
     // The extra reply below ends the task also when there is no partition.
-    let kind = TaskKind::Broadcast { operation, remaining_count: partitions.len() + 1, sum: 0, error: None };
+    let remaining_count = partitions.len() + 1;
+    let kind = TaskKind::Broadcast { operation, scope, remaining_count, sum: 0, error: None };
     let origin = server.begin_task(call.connection, kind);
     for partition in partitions {
-        server.submit_operation(call.host, partition, Submission::new(origin, operation, &[], &[]));
+        server.request_operation(call.host, call.connection, partition, operation);
     }
     server.send_reply(call.host, origin, Version::NONE, b":0\r\n");
     Ok(())
@@ -130,9 +139,6 @@ pub(crate) fn run_scan(server: &mut Server, call: &mut Invocation<'_>) -> Comman
 }
 
 pub(crate) fn run_keys(server: &mut Server, call: &mut Invocation<'_>) -> CommandResult {
-    if !covers_whole_cluster(server, call) {
-        server.check_slot_map(call, true)?;
-    }
     begin_scan(server, call, &[b"SCAN", b"0", b"COUNT", b"1000", b"MATCH", call.arguments[1]], 0, None, None)
 }
 
@@ -150,18 +156,17 @@ fn begin_scan(
     random_key_search: Option<RandomKeySearch>,
 ) -> CommandResult {
     server.get_partition_count()?;
-    let (position, plan) = match random_key_search {
-        Some(_) => (cursor, ScanPlan::new(server.iter_led_partitions(PartitionId::FIRST), None)),
-        None => {
-            let position = match server
-                .scan_cursors
-                .find_position(cursor, server.has_key_prefixes(call.connection))
-            {
-                Some(position) => position,
-                None if is_stateless(cursor) || covers_whole_cluster(server, call) => get_slot_start(cursor),
-                None => return Err(UNKNOWN_CURSOR_ERROR.into()),
-            };
-            (position, choose_scan_plan(server, call, cursor, sufficient_key_count.is_some())?)
+    let is_restricted = server.has_key_prefixes(call.connection);
+    let position = server.scan_cursors.find_position(cursor, is_restricted).unwrap_or(get_slot_start(cursor));
+    let (position, scope) = match server.choose_scan_scope(call) {
+        _ if random_key_search.is_some() => (cursor, Scope::Share(server.compute_assignment())),
+        _ if is_cluster_cursor(cursor) => (position, Scope::Cluster),
+        scope @ Scope::Share(_) if is_partition_cursor(cursor) => (position, scope),
+        _ if cursor == 0 => (0, Scope::Cluster),
+        // The earlier pages have covered only a share.
+        _ => {
+            server.write_scan_restart(&mut call.writer);
+            return Ok(());
         }
     };
     let mut frame = Vec::new();
@@ -170,7 +175,7 @@ fn begin_scan(
         frame,
         sufficient_key_count,
         cursor,
-        plan,
+        scope,
         arrival: server.replicator.get_arrival(server.now),
         partition: PartitionId::FIRST,
         position,
@@ -182,55 +187,6 @@ fn begin_scan(
     let origin = server.defer_reply(Origin::new_ordered(call.connection));
     server.continue_scan(call.host, origin, scan);
     Ok(())
-}
-
-/// Returns whether the scans of the caller cover all partitions, whichever this server leads.
-fn covers_whole_cluster(server: &mut Server, call: &mut Invocation<'_>) -> bool {
-    call.host.is_replica_port(call.connection) && !server.get_caller(call).revisions.has_requested_epoch
-}
-
-/// Returns the partitions for the scan at `cursor`. Only a client that requests pages can change its list of servers meanwhile.
-fn choose_scan_plan(
-    server: &mut Server,
-    call: &mut Invocation<'_>,
-    cursor: u64,
-    has_pages: bool,
-) -> CommandResult<ScanPlan> {
-    let is_whole_cluster = covers_whole_cluster(server, call);
-    let connection = server.clients.get_connection(call.connection).expect("the caller is connected");
-    let (map, coverage) = (server.replicator.get_map(), &server.scan_coverage);
-    Ok(if is_whole_cluster {
-        // The client may take this port for a replica of any primary, and bring the cursor of that server.
-        ScanPlan::resume_pass(cursor, map.iter_partition_ids(), None)
-    } else if let Some(plan) = server.scan_cursors.find_plan(cursor) {
-        plan
-    } else if is_later_pass(cursor) {
-        if !is_stateless(cursor) {
-            return Err(FORGOTTEN_SCAN_ERROR.into());
-        }
-        // The pass has visited a replica port, and may have had any partition.
-        ScanPlan::resume_pass(cursor, map.iter_partition_ids(), None)
-    } else if cursor != 0 {
-        // The scan finishes the partition that it has begun, and anything else that its plan may have had.
-        let begun_partition = get_partition(get_slot(cursor), map.get_partition_count());
-        let revision = coverage.compute_oldest_scan_revision(connection.revisions.scan, server.now);
-        ScanPlan::resume_pass(
-            cursor,
-            coverage.iter_known_partitions().chain([begun_partition]),
-            (!is_stateless(cursor)).then_some(revision),
-        )
-    } else {
-        let orphans = coverage.iter_recent_orphans(server.now).filter(|_| has_pages);
-        let partitions = coverage.iter_expected_partitions(connection, has_pages, server.now).chain(orphans);
-        ScanPlan::new(partitions, has_pages.then(|| coverage.compute_departure_revision()))
-    })
-}
-
-/// Returns an error that no client retries by itself. A retry on this server alone would hide the change.
-fn describe_recent_change() -> String {
-    format!(
-        "UNCERTAIN a primary has moved in the last {BROADCAST_WINDOW:?}; repeat the command on all servers"
-    )
 }
 
 /// Returns the options of a request whose operation is [`Operation::ScanKeys`].
@@ -268,12 +224,8 @@ impl Server {
         let (reply, _) = parse_reply(reply_bytes).ok().flatten().expect("the server encoded the reply");
         let connection = self.clients.modify_connection(id).expect("the task has a connection");
         let Task { origin, kind } = *connection.task.take().expect("an internal request has a task");
-        // A redirect is meaningless for a command without keys.
         let is_redirect = reply.as_error().is_some_and(|message| message.starts_with(b"MOVED"));
-        let reply_error = reply.as_error().map(|message| match is_redirect {
-            true => describe_recent_change(),
-            false => String::from_utf8_lossy(message).into_owned(),
-        });
+        let reply_error = reply.as_error().map(|message| String::from_utf8_lossy(message).into_owned());
         match (kind, reply.as_array()) {
             (TaskKind::Watch, versions) => self.continue_watch(host, origin, versions, reply_bytes),
             (TaskKind::Scan(scan), Some([cursor, keys])) => {
@@ -283,13 +235,14 @@ impl Server {
             (TaskKind::Scan(_), _) => {
                 self.send_error(host, origin, reply_error.expect("a reply is a page or an error"))
             }
-            (TaskKind::Broadcast { operation, remaining_count, sum, error }, _) => {
+            (TaskKind::Broadcast { operation, scope, remaining_count, sum, error }, _) => {
                 let (sum, error) = (sum + reply.as_integer().unwrap_or(0) as u64, error.or(reply_error));
-                let error = error
-                    .or_else(|| self.scan_coverage.has_recent_change(self.now).then(describe_recent_change));
                 match (remaining_count - 1, operation, error) {
-                    (0, Operation::Clear, None) => self.send_reply(host, origin, Version::NONE, b"+OK\r\n"),
-                    (0, Operation::Clear, Some(error)) => {
+                    (0, _, _) if !self.is_scope_valid(scope) => self.send_error(host, origin, COUNT_REFUSAL),
+                    (0, PartitionOperation::Flush { .. }, None) => {
+                        self.send_reply(host, origin, Version::NONE, b"+OK\r\n")
+                    }
+                    (0, PartitionOperation::Flush { .. }, Some(error)) => {
                         self.send_error(
                             host,
                             origin,
@@ -306,7 +259,7 @@ impl Server {
                     (remaining_count, _, error) => {
                         self.store_task(
                             origin,
-                            TaskKind::Broadcast { operation, remaining_count, sum, error },
+                            TaskKind::Broadcast { operation, scope, remaining_count, sum, error },
                         );
                     }
                 }
@@ -350,43 +303,21 @@ impl Server {
         self.continue_scan(host, origin, scan);
     }
 
-    /// Returns the first partition at or after the position of `scan` that its pass covers and that may have keys.
+    /// Returns the first partition at or after the position of `scan` that it covers and that may have keys.
     fn find_scan_partition(&self, scan: &Scan) -> Option<PartitionId> {
         let slot = Some(scan.position >> CURSOR_SLOT_SHIFT).filter(|&slot| slot < SLOT_COUNT.into())?;
         let first_partition = get_partition(slot as Slot, self.replicator.get_map().get_partition_count());
-        let first_index = scan.plan.partitions.partition_point(|&partition| partition < first_partition);
-        scan.plan.partitions[first_index..].iter().copied().find(|&partition| {
+        self.iter_scope(scan.scope, first_partition).find(|&partition| {
             self.store.get_key_count(partition) != Some(0)
                 || !self.replicator.has_lease(partition, scan.arrival.time)
         })
-    }
-
-    /// Starts another pass if partitions have been orphaned during this one, and otherwise ends the scan.
-    fn finish_scan_pass(&mut self, host: &mut dyn Host, origin: Origin, mut scan: Scan) {
-        let map_revision = self.replicator.get_map().revision;
-        let has_later_pass = scan.plan.revision.map_or(Ok(false), |revision| {
-            scan.plan.start_later_pass(self.scan_coverage.iter_orphans_after(revision), map_revision)
-        });
-        match has_later_pass {
-            Ok(true) => {
-                host.count_event("server_key_scan_extended");
-                self.finish_scan(host, origin, Scan { position: 0, ..scan }, false)
-            }
-            Ok(false) => {
-                let connection =
-                    self.clients.modify_connection(origin.connection).expect("the task has a connection");
-                connection.revisions.scan = map_revision;
-                self.finish_scan(host, origin, scan, true)
-            }
-            Err(message) => self.send_error(host, origin, message),
-        }
     }
 
     fn continue_scan(&mut self, host: &mut dyn Host, origin: Origin, mut scan: Scan) {
         let Some(partition) = self.find_scan_partition(&scan) else {
             return match scan.random_key_search {
                 Some(_) => self.continue_random_key_search(host, origin, scan, &[], 0),
-                None => self.finish_scan_pass(host, origin, scan),
+                None => self.finish_scan(host, origin, scan, true),
             };
         };
         scan.partition = partition;
@@ -425,19 +356,38 @@ impl Server {
         }
     }
 
+    /// Writes a page without keys, whose cursor starts a scan of the whole cluster.
+    fn write_scan_restart(&mut self, writer: &mut ReplyWriter<'_>) {
+        writer.write_array_header(2);
+        writer.write_bulk(self.scan_cursors.create_cluster_cursor(0, false).to_string());
+        writer.write_array_header(0);
+    }
+
     fn finish_scan(&mut self, host: &mut dyn Host, origin: Origin, scan: Scan, is_complete: bool) {
         self.scan_cursors.release_cursor(scan.cursor);
-        let is_restricted = self.has_key_prefixes(origin.connection);
-        let cursor = if is_complete {
-            0
-        } else {
-            self.scan_cursors.create_cursor(scan.plan, scan.position, is_restricted)
-        };
-        if is_stateless(cursor) && needs_token(scan.position, is_restricted) {
-            self.announce_token(host, cursor, scan.position, scan.cursor);
-        }
         let mut reply = Vec::new();
         let mut writer = ReplyWriter::new(&mut reply, Protocol::Resp2);
+        if !self.is_scope_valid(scan.scope) {
+            if scan.sufficient_key_count.is_none() {
+                let (scope, encoded_keys) = (Scope::Cluster, Vec::new());
+                return self.continue_scan(
+                    host,
+                    origin,
+                    Scan { scope, position: 0, key_count: 0, encoded_keys, ..scan },
+                );
+            }
+            self.write_scan_restart(&mut writer);
+            return self.send_reply(host, origin, Version::NONE, &reply);
+        }
+        let is_restricted = self.has_key_prefixes(origin.connection);
+        let cursor = match scan.scope {
+            _ if is_complete => 0,
+            Scope::Share(_) => self.scan_cursors.create_partition_cursor(scan.position, is_restricted),
+            Scope::Cluster => self.scan_cursors.create_cluster_cursor(scan.position, is_restricted),
+        };
+        if is_cluster_cursor(cursor) && needs_token(scan.position, is_restricted) {
+            self.announce_token(host, cursor, scan.position, scan.cursor);
+        }
         if scan.sufficient_key_count.is_some() {
             writer.write_array_header(2);
             writer.write_bulk(cursor.to_string());

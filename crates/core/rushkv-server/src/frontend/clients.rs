@@ -168,11 +168,9 @@ impl Clients {
         id: ConnectionId,
         address: &str,
         identity: Identity,
-        map_revision: u64,
         now: Instant,
     ) {
         let mut connection = Box::<Connection>::default();
-        (connection.revisions.topology, connection.revisions.scan) = (map_revision, map_revision);
         connection.description.address = address.to_owned();
         (connection.description.connected_at, connection.description.last_input_at) = (now, now);
         connection.description.last_read_at = now;
@@ -514,7 +512,7 @@ mod tests {
     fn authentication_timeout_starts_when_the_identity_is_lost() {
         let mut clients =
             Clients::new(&ServerSettings::new(ReplicationSettings::new(Default::default(), Vec::new())), 1);
-        clients.add_connection(7, "client", Identity::Unauthenticated, 0, Instant(1));
+        clients.add_connection(7, "client", Identity::Unauthenticated, Instant(1));
         for (identity, time, expected_start) in [
             (Identity::Unauthenticated, 2, Some(1)),
             (Identity::User(0), 3, None),
@@ -537,7 +535,7 @@ mod tests {
             let mut clients = Clients::new(&settings, 1);
             for id in 0..10_000 {
                 let identity = if id == 0 { Identity::User(0) } else { Identity::Unauthenticated };
-                clients.add_connection(id, "client", identity, 0, Instant(id));
+                clients.add_connection(id, "client", identity, Instant(id));
                 clients.connections.get_mut(&id).unwrap().input =
                     vec![0; if id == 0 { authenticated_bytes } else { input_bytes }];
                 clients.update_charge(id);

@@ -6,9 +6,9 @@ use rushkv_types::{ClientFingerprint, Instant};
 
 use crate::compat::abandoned_pops::PopState;
 use crate::compat::input_ages::InputAges;
+use crate::compat::keyspace_scope::Assignment;
 use crate::compat::repeated_pipelines::Pipelines;
 use crate::compat::resend_risk::ResendRisk;
-use crate::compat::scan_coverage::ClientRevisions;
 use crate::compat::stock_redirects::AnnouncedPrimaries;
 use crate::executor::tasks::Task;
 use crate::frontend::clients::LARGE_TRANSFER_BYTES;
@@ -142,7 +142,8 @@ pub(crate) struct Connection {
     pub charged_bytes: usize,
     pub pops: PopState,
     pub resend_risk: ResendRisk,
-    pub revisions: ClientRevisions,
+    /// The primaries in the last reply to `CLUSTER NODES`.
+    pub listed_assignment: Option<Assignment>,
     pub pipelines: Pipelines,
     pub announced_primaries: AnnouncedPrimaries,
     pub description: ClientDescription,

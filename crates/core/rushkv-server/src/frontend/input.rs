@@ -51,13 +51,7 @@ impl Server {
         }
         self.counters.accepted_connections += 1;
         self.arrival_clock.record_input(self.now);
-        self.clients.add_connection(
-            id,
-            address,
-            self.get_initial_identity(),
-            self.replicator.get_map().revision,
-            self.now,
-        );
+        self.clients.add_connection(id, address, self.get_initial_identity(), self.now);
     }
 
     pub(crate) fn handle_client_data(&mut self, host: &mut dyn Host, id: ConnectionId, bytes: &[u8]) {

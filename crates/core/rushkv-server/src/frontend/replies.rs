@@ -31,7 +31,7 @@ impl Server {
             Destination::Tag(tag) => {
                 native::write_reply(connection.output.get_unordered_buffer(), tag, version, reply)
             }
-            Destination::Peer(request_id) => self.send_page(host, request_id, reply),
+            Destination::Peer(request_id) => self.answer_forwarded_scan(host, request_id, reply),
             Destination::Task => self.handle_task_reply(host, origin.connection, reply),
         }
     }
@@ -217,10 +217,9 @@ impl Server {
     /// Updates the topology replies from the map, and pushes the changed routes to the subscribers.
     pub(crate) fn publish_routes(&mut self) {
         let changed_partitions = self.topology.update_routes(self.replicator.get_map());
-        if !changed_partitions.is_empty() || self.scan_coverage.is_awaiting_registration() {
-            let (member, address) =
-                (self.replicator.get_member(), &self.settings.replication.info.client_address);
-            self.scan_coverage.record_map(self.replicator.get_map(), member, address, self.now);
+        if !changed_partitions.is_empty() {
+            let own_store = self.replicator.get_member().store;
+            self.departed_primaries.record_map(self.replicator.get_map(), own_store, self.now);
         }
         if changed_partitions.is_empty() || self.clients.subscribers.is_empty() {
             return;

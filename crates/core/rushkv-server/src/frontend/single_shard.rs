@@ -42,7 +42,7 @@ pub fn execute_single_shard_command(
         }
     };
     let map = build_map(store, address);
-    writer.write_raw(&Topology::default().encode_reply(writer.protocol, kind, &map, (store, 1)));
+    writer.write_raw(&Topology::default().encode_reply(writer.protocol, kind, &map, store));
     Ok(())
 }
 

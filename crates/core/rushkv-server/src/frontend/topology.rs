@@ -19,6 +19,8 @@ use rushkv_types::{
     SLOT_COUNT, Slot, StoreId, StoreInfo, get_slot_range,
 };
 
+use crate::compat::keyspace_scope::{Assignment, is_first_assignment};
+
 /// A manager repeats its report every 2 s.
 const HEALTH_LIFETIME: Duration = Duration::from_secs(5);
 /// The limit of the replies that connections share. Clients that do not read keep outdated ones alive.
@@ -140,13 +142,12 @@ impl Topology {
     }
 
     /// Returns the reply of the given kind. `map` must be the one last passed to [`Self::update_routes`].
-    /// `own_epoch` must change whenever this server gains a partition, because GLIDE then repeats its scan of this server.
     pub(crate) fn encode_reply(
         &mut self,
         protocol: Protocol,
         kind: TopologyReply,
         map: &ClusterMap,
-        (own_store, own_epoch): (StoreId, u64),
+        own_store: StoreId,
     ) -> Arc<Vec<u8>> {
         let health = self.health.as_ref();
         let is_down = |store| {
@@ -165,12 +166,9 @@ impl Topology {
                 TopologyReply::SlotsWithoutReplicas => write_slots(writer, map, None, None),
                 TopologyReply::Shards => write_shards(writer, map, is_down),
                 TopologyReply::Nodes => writer.write_verbatim(format_nodes(map, own_store, is_down)),
-                TopologyReply::Info => writer.write_verbatim(format_info(
-                    map,
-                    own_epoch,
-                    health.map_or(0, |health| health.failed_slot_count),
-                )),
-                TopologyReply::FailedInfo => writer.write_verbatim(format_info(map, own_epoch, SLOT_COUNT)),
+                TopologyReply::Info => writer
+                    .write_verbatim(format_info(map, health.map_or(0, |health| health.failed_slot_count))),
+                TopologyReply::FailedInfo => writer.write_verbatim(format_info(map, SLOT_COUNT)),
             }
             Arc::new(reply)
         });
@@ -338,13 +336,15 @@ fn format_nodes(map: &ClusterMap, own_store: StoreId, is_down: impl Fn(StoreId) 
 }
 
 /// The state is `ok` while any partition serves, because at `fail` stock clients refuse all keys.
-fn format_info(map: &ClusterMap, own_epoch: u64, failed_slot_count: u32) -> String {
+fn format_info(map: &ClusterMap, failed_slot_count: u32) -> String {
     let groups = group_slot_ranges(map);
     let slot_count = if map.partitions.is_empty() { 0 } else { SLOT_COUNT };
     let failed_count = failed_slot_count.min(slot_count);
     let serving_count = slot_count - failed_count;
     let state = if serving_count == 0 { "fail" } else { "ok" };
-    let current_epoch: u64 = map.partitions.iter().map(|configuration| configuration.primary_epoch.0).sum();
+    let Assignment(current_epoch) = Assignment::from_map(map);
+    // GLIDE repeats its scan of a server whose epoch has changed. That is needed only if the scan has covered a share.
+    let own_epoch = 1 + u8::from(!is_first_assignment(map));
     format!(
         "cluster_state:{state}\r\ncluster_slots_assigned:{slot_count}\r\ncluster_slots_ok:{serving_count}\r\n\
          cluster_slots_pfail:0\r\ncluster_slots_fail:{failed_count}\r\ncluster_known_nodes:{}\r\ncluster_size:{}\r\n\
@@ -411,7 +411,7 @@ mod tests {
         let (mut map, mut topology) = (create_map(&[1, 1, 2, 2]), Topology::new(NonZero::new(100)));
         let mut list_ports = |map: &ClusterMap| {
             topology.update_routes(map);
-            let bytes = topology.encode_reply(Protocol::Resp2, TopologyReply::Slots, map, (StoreId(1), 0));
+            let bytes = topology.encode_reply(Protocol::Resp2, TopologyReply::Slots, map, StoreId(1));
             let (reply, _) = parse_reply(&bytes).unwrap().unwrap();
             let get_port = |node: &Reply<'_>| node.as_array().unwrap()[1].as_integer().unwrap();
             let get_ports = |range: &Reply<'_>| range.as_array().unwrap()[2..].iter().map(get_port).collect();
@@ -441,7 +441,7 @@ mod tests {
         let mut map = create_map(&[1, 1, 2, 1]);
         let mut topology = Topology::default();
         assert_eq!(topology.update_routes(&map), [0, 1, 2, 3].map(PartitionId));
-        topology.encode_reply(Protocol::Resp2, TopologyReply::Slots, &map, (StoreId(1), 0));
+        topology.encode_reply(Protocol::Resp2, TopologyReply::Slots, &map, StoreId(1));
 
         (map.revision, map.partitions[1].epoch) = (2, Epoch(2));
         assert_eq!((topology.update_routes(&map), topology.replies.len()), (vec![], 1));

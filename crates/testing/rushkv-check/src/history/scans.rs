@@ -14,13 +14,18 @@ use rushkv_types::{PartitionId, Slot, Version, compute_slot, get_partition};
 use super::command::Command;
 use super::record::{History, Operation, Outcome, Reply, Request};
 
+/// A cursor of `SCAN` is a tag above a position of this many bits.
+const POSITION_BITS: u32 = 46;
+/// The tag of a scan of the whole cluster.
+const CLUSTER_SCAN_TAG: u64 = 63;
+
 /// The names that a scan covers.
 #[derive(Clone, Copy)]
 enum Scope<'a> {
     /// The keys with a prefix in one partition.
     Partition(PartitionId, &'a str),
-    /// The keys with a prefix in the partitions that a server leads. They can change between pages, so a page
-    /// covers only the partitions of its keys, between its two cursors.
+    /// The keys with a prefix, in the whole cluster if the cursor of the last page has its tag. Otherwise they may be only those of
+    /// the partitions that a server leads, so a page covers the partitions of its keys, between its two cursors.
     Server(&'a str),
     /// No name. The reply may be a key that the history does not write.
     RandomKey,
@@ -98,7 +103,7 @@ pub(super) fn derive_observations(history: &History, partition_count: u32) -> Ve
     let (mut observations, mut counts, mut invoked_at) = (Vec::new(), BTreeMap::new(), 0);
     for (operation, (ScanCommand { scope, cursor, .. }, (next_cursor, mut items))) in pages {
         items.retain(|key| !matches!(scope, Scope::RandomKey) || slots.contains_key(key));
-        if cursor == "0" {
+        if is_first_cursor(scope, cursor) {
             (counts, invoked_at) = (BTreeMap::new(), operation.invoked_at);
         }
         let list_keys = |prefix, is_covered: &dyn Fn(Slot) -> bool| {
@@ -109,6 +114,7 @@ pub(super) fn derive_observations(history: &History, partition_count: u32) -> Ve
                 .collect()
         };
         let covered_names: BTreeSet<&str> = match scope {
+            Scope::Server(prefix) if ends_cluster_scan(cursor, next_cursor) => list_keys(prefix, &|_| true),
             Scope::Server(prefix) => {
                 let find_partition =
                     |key: &&str| get_partition(compute_slot(key.as_bytes()), partition_count);
@@ -157,9 +163,21 @@ pub(super) fn derive_observations(history: &History, partition_count: u32) -> Ve
     observations
 }
 
+/// After a change of primary, a server starts its scan again for the whole cluster.
+fn is_first_cursor(scope: Scope<'_>, cursor: &str) -> bool {
+    cursor == "0"
+        || matches!(scope, Scope::Server(_)) && cursor.parse() == Ok(CLUSTER_SCAN_TAG << POSITION_BITS)
+}
+
+fn ends_cluster_scan(cursor: &str, next_cursor: &str) -> bool {
+    next_cursor == "0"
+        && cursor.parse::<u64>().is_ok_and(|cursor| cursor >> POSITION_BITS == CLUSTER_SCAN_TAG)
+}
+
 /// Returns whether all of `slot` lies between two cursors of `SCAN`, which have a slot in bits 32 to 45.
 fn is_slot_between(slot: Slot, cursor: &str, next_cursor: &str) -> bool {
-    let [start, end] = [cursor, next_cursor].map(|text| text.parse::<u64>().unwrap_or(0) % (1 << 46));
+    let [start, end] =
+        [cursor, next_cursor].map(|text| text.parse::<u64>().unwrap_or(0) % (1 << POSITION_BITS));
     start <= u64::from(slot) << 32 && (end == 0 || u64::from(slot) < end >> 32)
 }
 

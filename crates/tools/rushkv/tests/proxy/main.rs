@@ -220,19 +220,6 @@ fn scan_page(client: &mut PlainClient, cursor: &str) -> (String, Vec<String>) {
 }
 
 #[test]
-fn cursor_of_a_proxy_of_release_0_2_continues_at_its_partition() {
-    let cluster = TestCluster::start_with_settings(ClusterSettings {
-        server_count: 3,
-        partition_count: 2,
-        ..ClusterSettings::default()
-    });
-    let proxy = Proxy::start(&cluster, &[]);
-    let command = format!("SCAN {}", 1_u64 << 48);
-    // The slots of `a` and `b` are 15495 and 3300.
-    proxy.connect().assert_replies(&[("SET a 1", "OK"), ("SET b 1", "OK"), (&command, "[0 [a]]")]);
-}
-
-#[test]
 fn keyspace_commands_cover_the_cluster_across_a_failover() {
     let mut cluster = TestCluster::start(4);
     let proxy = Proxy::start(&cluster, &[]);
@@ -240,7 +227,7 @@ fn keyspace_commands_cover_the_cluster_across_a_failover() {
     let expected_keys: BTreeSet<_> = (0..1000).map(|index| format!("key:{index}")).collect();
     let commands: Vec<_> = expected_keys.iter().map(|key| format!("SET {key} 1")).collect();
     assert!(client.execute_pipeline(&commands).iter().all(|reply| reply == "OK"));
-    client.assert_replies(&[("SET other 1", "OK"), ("DBSIZE", "1001"), ("KEYS o*", "[other]")]);
+    client.assert_replies(&[("SET other 1", "OK"), ("RKV.DBSIZE", "1001"), ("KEYS o*", "[other]")]);
     let (mut cursor, mut keys) = scan_page(&mut client, "0");
     cluster.kill_nodes(&["server-1"]).unwrap();
     while cursor != "0" {

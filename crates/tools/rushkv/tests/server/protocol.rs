@@ -147,7 +147,8 @@ fn each_key_is_served_and_scanned_by_exactly_one_server() {
         assert_eq!(client.execute_command("KEYS key:*").split(' ').count(), expected_keys.len());
         client.assert_replies(&[
             ("DBSIZE", &expected_keys.len().to_string()),
-            ("SCAN 18446744073709551615", "[0 []]"),
+            // An unknown cursor starts a scan of the whole cluster.
+            ("SCAN 18446744073709551615", &format!("[{} []]", 63_u64 << 46)),
         ]);
         let nodes = client.execute_command("CLUSTER NODES");
         let own_line = nodes.lines().find(|line| line.contains("myself,master")).unwrap();

@@ -1,17 +1,13 @@
 //! Commands for all servers, from clients with a wrong or outdated view of the cluster.
 
-use anyhow::ensure;
-
-use crate::common::{ClusterSettings, KEY_COUNT, PlainClient, TIMEOUT, TestCluster, wait_until, write_keys};
-
-const SLOT_MAP_WARNING: &str = "-UNCERTAIN the slot map of this client may lack a server";
+use crate::common::{ClusterSettings, KEY_COUNT, PlainClient, TestCluster, write_keys};
 
 fn count_listed_keys(client: &mut PlainClient) -> usize {
     client.execute_command("KEYS *").matches("key").count()
 }
 
 #[test]
-fn replica_port_stands_for_every_primary_unless_the_client_tracks_the_server() {
+fn replica_port_stands_for_every_primary() {
     let cluster =
         TestCluster::start_without_failover(ClusterSettings { server_count: 3, ..Default::default() });
     let address = cluster.list_addresses().remove(0);
@@ -19,9 +15,12 @@ fn replica_port_stands_for_every_primary_unless_the_client_tracks_the_server() {
     let (host, port) = address.split_once(':').unwrap();
     let mut client = PlainClient::connect(&format!("{host}:{}", port.parse::<u16>().unwrap() + 150));
     assert_eq!(count_listed_keys(&mut client), KEY_COUNT);
-    client.assert_replies(&[("DBSIZE", "-ERR a replica port"), ("FLUSHALL", "-ERR a replica port")]);
-    client.execute_command("CLUSTER INFO");
-    assert_eq!(count_listed_keys(&mut client), count_listed_keys(&mut PlainClient::connect(&address)));
+    client.assert_replies(&[
+        ("DBSIZE", "-ERR a replica port"),
+        ("RKV.DBSIZE", &KEY_COUNT.to_string()),
+        ("FLUSHALL", "OK"),
+        ("RKV.DBSIZE", "0"),
+    ]);
 }
 
 /// Returns the next cursor and the number of keys on the page at `cursor`.
@@ -46,50 +45,23 @@ fn replica_port_does_not_continue_with_the_partitions_of_a_scan_at_the_primary_p
         let (next_cursor, page_key_count) = scan_page(&mut client, &cursor, 100);
         (cursor, key_count) = (next_cursor, key_count + page_key_count);
     }
-    assert!(key_count > KEY_COUNT / 2, "the replica port returned {key_count} of {KEY_COUNT} keys");
-}
-
-/// Replaces a server, and returns the address of another one and a new connection to it that has just been warned.
-fn start_cluster_with_added_server() -> (TestCluster, String, PlainClient) {
-    let mut cluster = TestCluster::start_in_memory(ClusterSettings { server_count: 4, ..Default::default() });
-    let mut addresses = cluster.list_addresses();
-    let replaced_address = addresses.remove(3);
-    cluster.run_admin(&["drain", &replaced_address]).unwrap();
-    cluster.kill_nodes(&["server-3"]).unwrap();
-    cluster.wipe_node("server-3").unwrap();
-    cluster.restart_nodes(&["server-3"]).unwrap();
-    // Only a server that loses a partition to the new one warns, and the balancer chooses those servers.
-    let mut addresses = addresses.into_iter().cycle();
-    let (address, client) = wait_until(TIMEOUT, || {
-        let address = addresses.next().unwrap();
-        let (mut client, mut informed_client) =
-            (PlainClient::connect(&address), PlainClient::connect(&address));
-        informed_client.execute_command("CLUSTER SLOTS");
-        let replies = [&mut client, &mut informed_client].map(|client| client.execute_command("DBSIZE"));
-        ensure!(replies[0].starts_with(SLOT_MAP_WARNING) && replies[1] == "0", "the replies are {replies:?}");
-        Ok((address, client))
-    })
-    .unwrap();
-    (cluster, address, client)
+    assert!(key_count >= KEY_COUNT, "the replica port returned {key_count} of {KEY_COUNT} keys");
 }
 
 #[test]
-fn new_connection_is_warned_of_an_added_server() {
-    let (_cluster, _, mut client) = start_cluster_with_added_server();
-    wait_until(TIMEOUT, || Ok(client.execute_command("DBSIZE").parse::<u64>()?)).unwrap();
-}
-
-#[test]
-#[should_panic(expected = "a client with a current slot map got")]
-fn known_issue_client_that_loads_the_slot_map_on_another_connection_is_warned_of_an_added_server() {
-    let (_cluster, address, mut discovery_client) = start_cluster_with_added_server();
-    // A false failover can return the lost partitions for a moment, and with them end the warning.
-    for _ in 0..50 {
-        discovery_client.execute_command("CLUSTER SLOTS");
-        let reply = PlainClient::connect(&address).execute_command("DBSIZE");
-        assert!(!reply.starts_with(SLOT_MAP_WARNING), "a client with a current slot map got {reply}");
-        std::thread::sleep(std::time::Duration::from_millis(200));
-    }
+fn one_server_covers_the_cluster_or_refuses_after_a_change_of_primary() {
+    let cluster = TestCluster::start_in_memory(ClusterSettings { server_count: 4, ..Default::default() });
+    let addresses = cluster.list_addresses();
+    write_keys(&addresses[0]);
+    cluster.run_admin(&["drain", &addresses[3]]).unwrap();
+    let mut client = PlainClient::connect(&addresses[0]);
+    client.assert_replies(&[
+        ("DBSIZE", "-ERR a primary has changed since the creation of the cluster"),
+        ("RKV.DBSIZE", &KEY_COUNT.to_string()),
+    ]);
+    assert_eq!(count_listed_keys(&mut client), KEY_COUNT);
+    client.assert_replies(&[("FLUSHALL", "OK")]);
+    PlainClient::connect(&addresses[1]).assert_replies(&[("KEYS *", "[]")]);
 }
 
 #[test]

@@ -20,27 +20,22 @@ const MAX_ADMIN_REQUEST_BYTES: usize = 1 << 20;
 
 pub(super) fn run_cluster(server: &mut Server, call: &mut Invocation<'_>) -> CommandResult {
     let own_store = server.replicator.get_member().store;
-    let (map_revision, subcommand) = (server.replicator.get_map().revision, call.get_subcommand());
+    let subcommand = call.get_subcommand();
     if matches!(&*subcommand, "slots" | "shards" | "nodes") {
         // After an error, a library asks another server. `NODES` is also for operators, who need it during an outage.
         server.get_partition_count()?;
         if &*subcommand != "nodes" && server.detect_isolation() {
             return Err("CLUSTERDOWN this server reaches neither a manager nor its backups, so its slot map may be outdated".into());
         }
-        let revisions = &mut server.get_caller(call).revisions;
-        (revisions.topology, revisions.has_requested_topology) = (map_revision, true);
+        if &*subcommand == "nodes" {
+            server.get_caller(call).listed_assignment = Some(server.compute_assignment());
+        }
     }
-    server.get_caller(call).revisions.has_requested_epoch |= &*subcommand == "info";
-    let (information_kind, own_epoch) =
-        (choose_information_reply(server), server.scan_coverage.get_gain_revision());
+    let information_kind = choose_information_reply(server);
     let slots_kind = choose_slots_reply(server, call);
     let mut write_topology = |call: &mut Invocation<'_>, kind| {
-        let reply = server.topology.encode_reply(
-            call.writer.protocol,
-            kind,
-            server.replicator.get_map(),
-            (own_store, own_epoch),
-        );
+        let reply =
+            server.topology.encode_reply(call.writer.protocol, kind, server.replicator.get_map(), own_store);
         match !call.caller.has_unanswered_requests && server.topology.admit_shared_reply(&reply) {
             true => server.get_caller(call).output.share_reply(reply),
             false => call.writer.write_raw(&reply),
@@ -97,12 +92,12 @@ fn choose_information_reply(server: &Server) -> TopologyReply {
 /// Runs READONLY and READWRITE, and accepts ASKING.
 ///
 /// A library that gets no replicas still sends READONLY to the primaries. That has no effect, because a former primary would answer
-/// the reads of a pipeline and redirect its writes. At a replica port, its slot map is from an earlier release.
+/// the reads of a pipeline and redirect its writes.
 pub(super) fn run_routing_hint(server: &mut Server, call: &mut Invocation<'_>) -> CommandResult {
     if !call.arguments[0].eq_ignore_ascii_case(b"asking") {
-        let (is_replica_port, caller) = (call.host.is_replica_port(call.connection), server.get_caller(call));
+        let caller = server.get_caller(call);
         caller.is_read_only = call.arguments[0].eq_ignore_ascii_case(b"readonly")
-            && (is_replica_port || !needs_primary_reads(&caller.description.library_name));
+            && !needs_primary_reads(&caller.description.library_name);
     }
     call.writer.write_ok();
     Ok(())

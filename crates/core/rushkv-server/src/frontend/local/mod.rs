@@ -68,6 +68,7 @@ fn find_handler(name: &str) -> Option<Handler> {
         "rkv.hot" => information::run_hot,
         "rkv.history" => monitoring::run_history,
         "dbsize" => tasks::run_dbsize,
+        "rkv.dbsize" => tasks::run_cluster_dbsize,
         "flushall" | "flushdb" => tasks::run_flush,
         "keys" => tasks::run_keys,
         "randomkey" => tasks::run_randomkey,
@@ -76,9 +77,12 @@ fn find_handler(name: &str) -> Option<Handler> {
     })
 }
 
-/// Returns whether `command` covers every partition of which this server is the primary.
+/// Returns whether `command` covers many partitions.
 fn covers_all_partitions(command: Command<'_>) -> bool {
-    matches!(command.spec.name, "dbsize" | "flushall" | "flushdb" | "keys" | "randomkey" | "scan")
+    matches!(
+        command.spec.name,
+        "dbsize" | "rkv.dbsize" | "flushall" | "flushdb" | "keys" | "randomkey" | "scan"
+    )
 }
 
 /// Returns whether the reply of `command` is large and shared by connections, so that it cannot wait behind another.
