@@ -194,6 +194,11 @@ class Node:
             error.close()
             return error.code, ""
 
+    def is_ready(self) -> bool:
+        with contextlib.suppress(OSError):
+            return self.fetch_path("/ready")[0] == 200
+        return False
+
 
 def fetch_metrics(nodes: Sequence[Node]) -> dict[str, float]:
     """Returns the sum of each Prometheus series over `nodes`, without the `rushkv_` prefix. The default is 0."""

@@ -1,7 +1,6 @@
 """Overlapping faults on the nodes of a cluster."""
 
 import contextlib
-import functools
 import glob
 import os
 import random
@@ -45,12 +44,6 @@ TRANSIENT_FAULTS = (
     "block-receive *",
     "cut-link",
 )
-
-
-def is_ready(node: Node) -> bool:
-    with contextlib.suppress(OSError):
-        return node.fetch_path("/ready")[0] == 200
-    return False
 
 
 class FaultInjector:
@@ -189,7 +182,7 @@ class FaultInjector:
         for node in [each for each in nodes if each.command[0] != os.environ["RUSHKV_UPGRADE"]][:count]:
             node.command[0] = os.environ["RUSHKV_UPGRADE"]
             self.run_schedules({node: [(0, "terminate", 0)]})
-            wait_until(functools.partial(is_ready, node), f"a ready {node.name}")
+            wait_until(node.is_ready, f"a ready {node.name}")
             self.cluster.wait_until_healthy()
 
     def cancel_drain(self, node: Node) -> None:

@@ -22,6 +22,7 @@ SOURCE_DIRECTORY = Path(__file__).parent
 
 class StoredDataTest(unittest.TestCase):
     release = "e7d3e26"
+    max_start_count = 2
 
     def setUp(self) -> None:
         self.directory = Path(self.enterContext(tempfile.TemporaryDirectory(prefix="rushkv-test-")))
@@ -45,10 +46,13 @@ class StoredDataTest(unittest.TestCase):
 
     def test_killed_cluster_opens(self) -> None:
         self.enterContext(lock_ports())
-        # The second start reads whatever the first one has migrated or written.
-        for start_count in (1, 2):
+        # Each start reads whatever the previous one has migrated or written. The second one finalizes the upgrade.
+        for start_count in range(1, self.max_start_count + 1):
             with FixtureCluster(self.directory) as cluster:
                 cluster.wait_until_healthy()
+                self.assertEqual(cluster.fetch_status()["feature_version"], int(start_count == 3))
+                if start_count == 2:
+                    cluster.run_admin("upgrade", "finalize")
                 cluster.run_admin("verify")
                 client = cluster.connect_client()
                 for command in self.expected["once_commands"]:
@@ -79,6 +83,13 @@ class StoredListsTest(StoredDataTest):
     """This release added lists, tiered tables, catalog 3 and manager state 2."""
 
     release = "5d6e683"
+
+
+class StoredVersionZeroTest(StoredDataTest):
+    """Release 0.3.0 added catalog 4 and manager state 3, and defines feature version 0."""
+
+    release = "bdb8bec"
+    max_start_count = 3
 
 
 if __name__ == "__main__":

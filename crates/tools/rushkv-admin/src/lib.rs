@@ -8,6 +8,7 @@ mod latency;
 mod operations;
 mod status;
 pub mod status_page;
+mod upgrade;
 mod verify;
 
 use clap::{Args, Subcommand};
@@ -111,6 +112,11 @@ enum AdminCommand {
         #[arg(long, value_name = "COUNT", requires = "managers")]
         partition_count: Option<u32>,
     },
+    /// Completes an upgrade.
+    Upgrade {
+        #[command(subcommand)]
+        action: upgrade::UpgradeAction,
+    },
     /// Writes a backup of the running cluster, consistent per partition, to a new or empty directory.
     Backup(rushkv_backup::BackupOptions),
     /// Checks a backup, then writes it to an empty cluster of any size.
@@ -160,6 +166,9 @@ async fn run_subcommand(client: &AdminClient, command: AdminCommand, is_json: bo
         }
         AdminCommand::Restore { options, .. } => {
             return rushkv_backup::restore_backup(client, &options, is_json).await;
+        }
+        AdminCommand::Upgrade { action: upgrade::UpgradeAction::Finalize { timeout } } => {
+            return upgrade::finalize_upgrade(client, timeout, is_json).await;
         }
         AdminCommand::Drain { server, cancel: true, .. } => AdminRequest::Activate { server },
         AdminCommand::Drain { server, no_wait: true, .. } => AdminRequest::Drain { server },

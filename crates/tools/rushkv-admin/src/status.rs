@@ -9,6 +9,7 @@ use rushkv_manager::admin::{ClusterStatus, PartitionHealth, PartitionStatus, Ser
 use rushkv_types::{PartitionId, WallTime};
 
 use super::operations::{describe_copies, describe_postponement};
+use super::upgrade::describe_versions;
 use super::{AdminClient, write_output};
 
 /// The rows shown in each section without `--all`.
@@ -77,6 +78,7 @@ fn write_summary(text: &mut String, status: &ClusterStatus) -> fmt::Result {
     let managers: Vec<_> =
         status.managers.iter().map(|manager| format!("{} {}", manager.address, manager.state)).collect();
     writeln!(text, "Managers    {}", managers.join(", "))?;
+    writeln!(text, "Formats     {}", describe_versions(status))?;
     let rate = status.sum_operation_rates().map_or("unknown".to_owned(), |rate| rate.to_string());
     let size = format_bytes(partitions.iter().map(|partition| partition.size_bytes).sum());
     writeln!(text, "Load        {rate} ops/s, {size} per copy")?;
