@@ -35,4 +35,5 @@ mod sessions;
 mod shared_connections;
 mod stalls;
 mod status_advice;
+mod upgrades;
 mod watches;
