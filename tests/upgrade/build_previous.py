@@ -52,7 +52,16 @@ def build_executable(source_directory: Path, executable: Path) -> None:
     subprocess.run(["tar", "--extract"], input=archive.stdout, cwd=source_directory, check=True)
     # The workspace's .cargo/config.toml applies too, because it is in a parent directory.
     environment = os.environ | build_rocksdb_environment(source_directory) | {"CARGO_INCREMENTAL": "0"}
-    command = ["cargo", "build", "--quiet", "--release", "--locked", "--bin=rushkv", "--target-dir=target"]
+    command = [
+        "nice",
+        "cargo",
+        "build",
+        "--quiet",
+        "--release",
+        "--locked",
+        "--bin=rushkv",
+        "--target-dir=target",
+    ]
     subprocess.run(command, cwd=source_directory, env=environment, stdout=sys.stderr, check=True)
     (source_directory / "target/release/rushkv").rename(executable)
     shutil.rmtree(source_directory)
@@ -62,7 +71,7 @@ def main() -> None:
     directory = TARGET_DIRECTORY / "previous-release"
     directory.mkdir(parents=True, exist_ok=True)
     executable = directory / f"rushkv-{PREVIOUS_COMMIT}"
-    # `scripts/test` starts a build in the background, for which the suite then waits here.
+    # Concurrent runs share one build.
     with (directory / "lock").open("w") as lock:
         fcntl.flock(lock, fcntl.LOCK_EX)
         if not executable.exists():

@@ -127,8 +127,8 @@ fn servers_ignore_a_rebuild_by_old_managers() {
         let primary = script.get_primary();
         script.inject_fault(&MANAGERS, FaultKind::InstallRelease(V0), 0);
         erase_managers(script);
-        let message = request_rebuild(script, primary, RebuildOptions::default()).unwrap_err();
-        assert!(message.contains("answered"), "{message}");
+        request_rebuild(script, primary, RebuildOptions::default()).unwrap_err();
+        assert_eq!(script.count_probe("manager_group_rebuilt"), 0);
         script.inject_fault(&MANAGERS, FaultKind::InstallRelease(V1), 0);
         erase_managers(script);
         request_rebuild(script, primary, RebuildOptions::default()).unwrap();
