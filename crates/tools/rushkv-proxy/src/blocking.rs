@@ -19,7 +19,7 @@ use super::{CommandResult, convert_call_error};
 pub const INPUT_ENDED_ERROR: &str =
     "ERR the client ended its input while the command waited; it was not applied";
 const UNREADABLE_INPUT_ERROR: &str =
-    "TRYAGAIN --thread-memory has no room for the requests behind this blocked command; it was not applied";
+    "TIMEDOUT --thread-memory has no room for the requests behind this blocked command; it was not applied";
 
 /// What the connection knows about its client.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]

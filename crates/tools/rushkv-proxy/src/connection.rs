@@ -10,6 +10,8 @@ use std::time::Duration;
 use rushkv_client::ReplyAllowance;
 use rushkv_resp::limits::{MAX_REQUEST_BYTES, MAX_UNAUTHENTICATED_BYTES};
 use rushkv_resp::{ParsedRequest, RequestParser};
+use rushkv_runtime::read_clock;
+use rushkv_server::ResendRisk;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::time::{Instant, Sleep, sleep, timeout};
 
@@ -109,6 +111,7 @@ struct Connection<Stream> {
     /// Whether the last attempt to read filled its buffer, so that the socket probably holds more requests.
     has_unread_input: bool,
     authentication_timer: AuthenticationTimer,
+    resend_risk: ResendRisk,
     /// The last time at which the client was known to be connected.
     confirmed_at: Instant,
 }
@@ -129,6 +132,7 @@ pub async fn serve_connection(
         has_input_grant: false,
         has_unread_input: false,
         authentication_timer: AuthenticationTimer::default(),
+        resend_risk: ResendRisk::default(),
         confirmed_at: Instant::now(),
     };
     let result = connection.serve_requests().await;
@@ -152,6 +156,7 @@ impl<Stream: AsyncRead + AsyncWrite + Unpin> Connection<Stream> {
             self.release_failed_slots()?;
             let stop = self.execute_input(limits);
             self.session.requests.metrics.finish_pass();
+            self.update_resend_risk();
             // A library that has not received the reply repeats its transaction without the watch.
             if self.session.has_finished_watch() && !self.socket.tcp_state.has_input_ended()? {
                 self.session.watch_guard.withdraw_watch();
@@ -218,6 +223,16 @@ impl<Stream: AsyncRead + AsyncWrite + Unpin> Connection<Stream> {
             requests.failed_slots.record_input(read_offset);
         }
         Ok(())
+    }
+
+    /// Applies the reply timeout to the next reads if they may share a pipeline with a write.
+    fn update_resend_risk(&mut self) {
+        if std::mem::take(&mut self.session.requests.has_new_write) {
+            self.resend_risk.record_write();
+        }
+        if let Some(client) = &mut self.session.client {
+            client.fails_reads_in_stall = self.resend_risk.may_include_write(read_clock());
+        }
     }
 
     fn get_limits(&self) -> Limits {
@@ -378,6 +393,7 @@ impl<Stream: AsyncRead + AsyncWrite + Unpin> Connection<Stream> {
         let mut spare_memory = needs_memory.then(|| Box::pin(self.account.wait_for_spare_memory()));
         let mut pressure_timer = awaits_low_pressure.then(|| Box::pin(sleep(PRESSURE_CHECK_INTERVAL)));
         let mut read_bytes = 0;
+        let is_idle = self.session.requests.is_empty() && self.socket.input.get_bytes().is_empty();
         poll_fn(|context| {
             self.authentication_timer.check_timeout(context)?;
             let mut has_progress = self.socket.poll_output(context)?.is_ready();
@@ -393,6 +409,10 @@ impl<Stream: AsyncRead + AsyncWrite + Unpin> Connection<Stream> {
             if has_progress { Poll::Ready(io::Result::Ok(())) } else { Poll::Pending }
         })
         .await?;
+        if read_bytes > 0 {
+            let is_idle = is_idle && self.socket.output.get_byte_count() == 0;
+            self.resend_risk.record_input(read_bytes, is_idle, read_clock());
+        }
         self.has_unread_input = read_bytes == CHUNK_BYTES;
         // A long pipeline must not delay the other connections, or the sending of its own calls.
         if self.has_unread_input {
@@ -497,7 +517,7 @@ mod tests {
             for client in &mut clients {
                 let mut reply = [0; 9];
                 client.read_exact(&mut reply).await.expect("the proxy has closed the connection");
-                assert_eq!(&reply, b"-TRYAGAIN");
+                assert_eq!(&reply, b"-TIMEDOUT");
             }
         };
         LocalSet::new().run_until(test).await;

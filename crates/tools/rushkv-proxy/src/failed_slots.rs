@@ -43,7 +43,7 @@ impl FailedSlots {
     /// Records any other `reply`, which starts at `offset`.
     #[inline]
     pub fn record_reply(&mut self, offset: u64, reply: &[u8]) {
-        if !self.is_empty() && !self.is_failure_read && reply.starts_with(b"-TRYAGAIN ") {
+        if !self.is_empty() && !self.is_failure_read && reply.starts_with(b"-TIMEDOUT ") {
             self.error_offset = offset;
         }
     }
@@ -70,7 +70,7 @@ mod tests {
         read_offsets.map(|read_offset| {
             failed_slots.record_input(read_offset);
             offset += 10;
-            failed_slots.record_reply(offset, b"-TRYAGAIN ");
+            failed_slots.record_reply(offset, b"-TIMEDOUT ");
             failed_slots.contains_slot(1)
         })
     }

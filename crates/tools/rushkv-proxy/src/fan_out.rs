@@ -44,7 +44,7 @@ impl FanOutLimiter {
                     progressed_at = self.last_success_at.get()
                 }
                 Err(_) => {
-                    return Err("TRYAGAIN the command waited behind others with many keys or partitions, none of which succeeded".into());
+                    return Err("TIMEDOUT the command waited behind others with many keys or partitions, none of which succeeded".into());
                 }
             }
         };

@@ -46,6 +46,7 @@ use rushkv_runtime::{
     ACCEPT_RETRY_DELAY, CLIENT_LIMIT_REPLY, DescriptorReserve, LogWriter, bind_listener, compute_max_clients,
     has_reserved_descriptor, raise_file_limit, serve_monitoring,
 };
+use rushkv_server::DEFAULT_REPLY_TIMEOUT;
 use socket2::{SockRef, TcpKeepalive};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Builder;
@@ -83,6 +84,10 @@ pub struct ProxyOptions {
     /// only within each slot. Caches need this, such as Django's `set_many`.
     #[arg(long)]
     allow_non_atomic: bool,
+    /// The time after which a write, or a command in its pipeline, fails if its partition makes no progress. Keep it 500 ms
+    /// below the timeout after which the clients' libraries send a request again.
+    #[arg(long, value_name = "MILLISECONDS", default_value_t = DEFAULT_REPLY_TIMEOUT.as_millis() as u32, value_parser = clap::value_parser!(u32).range(1..))]
+    reply_timeout: u32,
     /// The number of threads.
     #[arg(long, value_name = "N", default_value = "2")]
     threads: NonZeroUsize,
@@ -133,6 +138,9 @@ pub fn run_proxy(options: &ProxyOptions) -> anyhow::Result<()> {
     options.reads.apply_options(&mut frontend.cluster.settings);
     // The backpressure of the budget must start before the native client refuses calls.
     let limits = &mut frontend.cluster.settings;
+    let reply_timeout = Duration::from_millis(options.reply_timeout.into());
+    (limits.stall_timeout, limits.call_timeout) =
+        (Some(reply_timeout), limits.call_timeout.max(reply_timeout));
     let factor = (options.thread_memory as usize).div_ceil(limits.max_request_bytes);
     limits.max_call_count = limits.max_call_count.saturating_mul(factor);
     limits.max_request_bytes = limits.max_request_bytes.saturating_mul(factor);
@@ -271,14 +279,15 @@ async fn close_revoked_connections(backends: Rc<Backends>, budget: Rc<MemoryBudg
     }
 }
 
-/// Returns the error reply for a failed call. Only a call that was not applied gets a retryable code.
+/// Returns the error reply for a failed call. No library retries its code: go-redis would send a whole pipeline again
+/// after `TRYAGAIN`, and cluster libraries would reorder it.
 fn convert_call_error(error: CallError) -> CommandError {
     use rushkv_client::Cause::{Abandoned, Refused, TooLarge};
     match error {
         CallError::NotApplied(Refused(message)) => message.into(),
         CallError::NotApplied(Abandoned) => blocking::INPUT_ENDED_ERROR.into(),
         CallError::NotApplied(cause @ TooLarge { .. }) => format!("ERR {cause}").into(),
-        CallError::NotApplied(cause) => format!("TRYAGAIN {cause}").into(),
+        CallError::NotApplied(cause) => format!("TIMEDOUT {cause}").into(),
         CallError::Uncertain(cause) => format!("UNCERTAIN {cause}").into(),
     }
 }

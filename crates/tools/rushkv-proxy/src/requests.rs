@@ -37,6 +37,8 @@ pub struct Requests {
     /// The memory of the merge plans in `pipeline`.
     plan_bytes: usize,
     pub failed_slots: FailedSlots,
+    /// Whether a write has started since the connection last cleared this.
+    pub has_new_write: bool,
 }
 
 impl Requests {
@@ -50,6 +52,7 @@ impl Requests {
             part_results: PartResults::default(),
             plan_bytes: 0,
             failed_slots: FailedSlots::default(),
+            has_new_write: false,
         }
     }
 
@@ -92,6 +95,7 @@ impl Requests {
     #[inline(always)]
     pub fn push_command(&mut self, slot: Slot, command: Command<'_>, frame: &[u8]) {
         let timing = self.metrics.begin_request(command.spec, command.is_write());
+        self.has_new_write |= command.is_write();
         self.pipeline.push_step(slot, command.is_write(), frame, (Purpose::Reply, timing));
     }
 
@@ -110,7 +114,9 @@ impl Requests {
             self.pipeline.push_step(part.slot, part.is_write, &part.commands, (Purpose::Part(None), None));
         }
         self.plan_bytes += plan.get_memory_bytes();
-        let timing = self.metrics.begin_request(spec, parts.iter().any(|part| part.is_write));
+        let is_write = parts.iter().any(|part| part.is_write);
+        self.has_new_write |= is_write;
+        let timing = self.metrics.begin_request(spec, is_write);
         let token = (Purpose::Part(Some(Box::new(plan))), timing);
         self.pipeline.push_step(last_part.slot, last_part.is_write, &last_part.commands, token);
     }

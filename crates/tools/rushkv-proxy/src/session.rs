@@ -137,7 +137,7 @@ impl Session {
                 self.is_aborted |= self.is_queueing;
                 match command.spec.name {
                     "exec" => self.start_command(command, frame),
-                    _ => Err("TRYAGAIN an earlier command in its slot has failed; it was not applied".into()),
+                    _ => Err("TIMEDOUT an earlier command in its slot has failed; it was not applied".into()),
                 }
             }
             Ok(command) if self.is_exclusive(command) => {
@@ -317,6 +317,7 @@ impl Session {
         let command = resolve_command(&arguments).expect("dispatch_request has resolved the command");
         let metrics = self.requests.metrics.clone();
         let is_write = command.is_write() || (command.spec.name == "exec" && self.transaction.is_write());
+        self.requests.has_new_write |= is_write || matches!(command.spec.name, "flushall" | "flushdb");
         let joins_pipeline = command.spec.name == "exec" && !self.transaction.is_exclusive();
         let timing = if joins_pipeline { None } else { metrics.begin_request(command.spec, is_write) };
         metrics.finish_pass();
@@ -327,7 +328,7 @@ impl Session {
             Ok(()) => std::mem::take(&mut self.reply),
             Err(error) => self.encode_refusal(error),
         };
-        if reply.starts_with(b"-TRYAGAIN ") || reply.starts_with(b"-UNCERTAIN ") {
+        if reply.starts_with(b"-TIMEDOUT ") || reply.starts_with(b"-UNCERTAIN ") {
             self.requests.failed_slots.add_slots(slots);
             self.requests.failed_slots.record_failure(reply_offset);
         }

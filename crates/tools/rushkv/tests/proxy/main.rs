@@ -8,6 +8,7 @@ mod lost_watches;
 mod mock_server;
 mod permissions;
 mod pipelines;
+mod reply_timeouts;
 mod resources;
 mod restricted_scans;
 mod scans;

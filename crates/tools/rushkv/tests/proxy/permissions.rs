@@ -50,6 +50,6 @@ fn permitted_commands_before_a_forbidden_one_succeed_after_a_failover() {
 #[test]
 fn read_of_a_read_only_user_does_not_get_the_refusal_of_a_write_after_a_failover() {
     for replies in execute_pipeline_during_failover("read-only").chunks(6) {
-        assert!(replies[0] == "nil" || replies[0].starts_with("-TRYAGAIN "), "{replies:?}");
+        assert!(replies[0] == "nil" || replies[0].starts_with("-TIMEDOUT "), "{replies:?}");
     }
 }

@@ -167,7 +167,7 @@ fn bursts_behind_a_failed_write_fail_until_the_client_has_read_the_errors() {
     assert!(client.read_reply().unwrap().starts_with("-UNCERTAIN"));
     for index in 0..burst_count * burst_length {
         let reply = client.read_reply().unwrap();
-        assert!(reply.starts_with("-TRYAGAIN an earlier command"), "write {index} got {reply}");
+        assert!(reply.starts_with("-TIMEDOUT an earlier command"), "write {index} got {reply}");
     }
     client.assert_replies(&[("SET a new", "OK")]);
 }

@@ -201,6 +201,6 @@ fn large_budget_holds_more_requests_than_a_default_native_client() {
     clients.iter_mut().for_each(|client| client.stream.write_all(&request).unwrap());
     for mut client in clients {
         let reply = client.read_reply().unwrap();
-        assert!(reply.starts_with("-TRYAGAIN the call timed out"), "{reply}");
+        assert!(reply.starts_with("-TIMEDOUT the call timed out"), "{reply}");
     }
 }

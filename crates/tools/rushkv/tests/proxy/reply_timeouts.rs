@@ -1,0 +1,54 @@
+//! Outages that outlast the timeouts of libraries.
+
+use std::io::Write;
+
+use crate::common::{ClusterSettings, Role, TIMEOUT, TestCluster, wait_until, wait_until_stopped};
+use crate::mock_server::start_mock_cluster;
+use crate::support::Proxy;
+
+#[test]
+fn write_fails_in_an_outage_and_no_connection_passes_it() {
+    let settings = ClusterSettings { server_count: 3, partition_count: 1, ..ClusterSettings::default() };
+    let cluster = TestCluster::start_without_failover(settings);
+    let proxy = Proxy::start(&cluster, &[]);
+    // Each connection belongs to another thread, with its own client.
+    let [mut writer, mut reader] = [(); 2].map(|()| proxy.connect());
+    writer.assert_replies(&[("SET counter 0", "OK")]);
+    reader.assert_replies(&[("GET counter", "0")]);
+    let primary = cluster.find_node(&cluster.fetch_status().unwrap().partitions[0].primary).unwrap();
+    let backups: Vec<_> =
+        cluster.list_nodes(Role::Server).into_iter().filter(|name| *name != primary).collect();
+    for name in &backups {
+        cluster.freeze_node(name).unwrap();
+        wait_until_stopped(cluster.get_node(name).pid);
+    }
+    writer.assert_replies(&[("INCR counter", "-UNCERTAIN")]);
+    // Only the stall timeout names the fence, and only a write that waits for that was never sent.
+    let error = "-TIMEDOUT the call timed out: the outcome of an earlier write in its slot is unknown";
+    reader.assert_replies(&[("SET counter 100", error)]);
+    reader.stream.write_all(b"GET counter\r\n").unwrap();
+    backups.iter().for_each(|name| cluster.resume_node(name).unwrap());
+    let first_value = reader.read_reply().unwrap();
+    assert!(first_value == "0" || first_value == "1", "{first_value}");
+    wait_until(TIMEOUT, || {
+        anyhow::ensure!(writer.execute_command("SET {counter}:other 1") == "OK", "the outage continues");
+        Ok(())
+    })
+    .unwrap();
+    writer.assert_replies(&[("GET counter", &first_value)]);
+}
+
+#[test]
+fn long_write_outlasts_the_reply_timeout_while_its_server_reports_progress() {
+    let (proxy, calls) =
+        start_mock_cluster(|call| call.commands.ends_with(b"STALL\r\n").then(|| b":0\r\n".to_vec()));
+    let mut client = proxy.connect();
+    client.stream.write_all(b"SET key value\r\n").unwrap();
+    // Probes are over 300 ms apart, so these span the reply timeout.
+    for _ in 0..7 {
+        let (commands, _) = calls.recv_timeout(TIMEOUT).unwrap();
+        assert!(!commands.ends_with(b"FENCE\r\n"), "the write has timed out");
+    }
+    client.stream.set_nonblocking(true).unwrap();
+    assert_eq!(client.read_reply(), None);
+}
