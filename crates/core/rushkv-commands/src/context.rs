@@ -4,7 +4,7 @@
 
 use rushkv_resp::ReplyWriter;
 use rushkv_resp::limits::check_limit;
-use rushkv_types::{Version, WallTime};
+use rushkv_types::{FeatureVersion, Version, WallTime};
 
 use crate::command::Command;
 use crate::error::{Failure, Result, WRONG_TYPE, fail_with};
@@ -33,13 +33,23 @@ pub struct Environment {
     pub is_time_unverified: bool,
     /// The partition time of the view.
     pub partition_time: WallTime,
-    /// The version that the request gets if it yields mutations.
+    /// The version of the request's log entry, if it yields mutations.
     pub next_version: Version,
+    /// The amount by which the versions of new writes exceed those of their log entries. Only `RKV.ADVANCE` changes it.
+    pub version_offset: u64,
+    /// The feature version of the cluster.
+    pub feature_version: FeatureVersion,
     /// The seed for commands that choose at random.
     pub seed: u64,
 }
 
 impl Environment {
+    /// Returns the version that clients see for the request, and that its keys get.
+    #[inline]
+    pub fn get_write_version(&self) -> Version {
+        self.next_version + self.version_offset
+    }
+
     /// Returns the time from which a TTL counts, so that a correction of `now` cannot shorten it.
     #[inline]
     pub(crate) fn get_ttl_origin(&self) -> WallTime {
@@ -103,8 +113,10 @@ impl<'a> Context<'a> {
     /// Stores `header` with the version of this request.
     #[inline]
     pub(crate) fn put_header(&mut self, key: Key<'_>, header: Header<'_>) {
-        self.mutations
-            .push_change(key, Change::PutHeader(Header { version: self.environment.next_version, ..header }));
+        self.mutations.push_change(
+            key,
+            Change::PutHeader(Header { version: self.environment.get_write_version(), ..header }),
+        );
     }
 
     /// Stores a string in `key`, which must have no elements.

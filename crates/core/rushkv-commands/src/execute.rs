@@ -132,7 +132,7 @@ impl<'a> Request<'a> {
 /// The result of an execution, besides the reply and the mutations.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Outcome {
-    /// `next_version` if there are mutations, the original version if an enveloped write was repeated, else 0.
+    /// [`Environment::get_write_version`] if there are mutations, the original version if an enveloped write was repeated, else 0.
     pub version: Version,
 }
 
@@ -163,7 +163,7 @@ pub fn execute_request(
     let version = if mutations.is_empty() {
         repeated_version.unwrap_or(Version::NONE)
     } else {
-        environment.next_version
+        environment.get_write_version()
     };
     Ok(Outcome { version })
 }
@@ -284,7 +284,7 @@ impl<'a> Execution<'a> {
                     return Ok(None);
                 }
                 self.run_body(body)?;
-                let version = self.environment.next_version;
+                let version = self.environment.get_write_version();
                 let reply = &self.reply.buffer[self.reply_offset..];
                 if reply.is_empty() {
                     // The command blocks, so a later attempt records the reply.
@@ -376,7 +376,9 @@ impl<'a> Execution<'a> {
             }
             Some(header) => {
                 self.delete_if_expired(key)?;
-                header.version
+                // The log version of a write that precedes the current offset is unknown.
+                let log_version = header.version.0.checked_sub(self.environment.version_offset);
+                log_version.filter(|&version| version > 0).map_or(Version::MAX, Version)
             }
             None => view.get_deletion_version(key),
         };

@@ -49,6 +49,7 @@ pub use export::{EXPORT_COMMAND_NAMES, MEMBER_ELEMENTS, export_header, export_me
 pub use glob::{match_glob, match_glob_until};
 pub use handlers::blocking::{BlockingCondition, BlockingMode};
 pub use handlers::dump::check_value_sizes;
+pub use handlers::versions::VERSION_OFFSET_KEY;
 pub use mutation::{
     Change, DecodeError, MUTATION_FORMAT_VERSION, Mutation, MutationBuffer, decode_mutations,
 };

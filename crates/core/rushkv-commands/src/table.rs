@@ -168,6 +168,7 @@ const DEFINITIONS: &[CommandSpec] = &[
     define_read("evalsha_ro", -3, scripting::execute_evalsha_ro).with_script(),
     // Versions and exactly-once execution.
     define_read("rkv.version", -2, versions::execute_version),
+    define_write("rkv.advance", 2, versions::execute_advance),
     define_write("rkv.ifversion", -4, versions::execute_ifversion).with_keys(KeyPositions::Wrapper),
     define_write("rkv.once", -4, once::execute_once).with_keys(KeyPositions::Wrapper),
     // Commands without keys that need no connection or server state.

@@ -81,6 +81,7 @@ impl Benchmark {
         let call = Call {
             partition: PartitionId(0),
             next_version,
+            feature_version: rushkv_types::FeatureVersion::LATEST,
             wall_time: WALL_TIME,
             latest_wall_time: 0,
             has_clock_disagreement: false,

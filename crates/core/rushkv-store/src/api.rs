@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 
 use rushkv_commands::ObjectType;
 use rushkv_types::storage::StorageError;
-use rushkv_types::{Duration, PartitionId, ReplicaId, Version, WallTime};
+use rushkv_types::{Duration, FeatureVersion, PartitionId, ReplicaId, Version, WallTime};
 
 /// Identifies a request that waits for the store. Tickets are never reused.
 pub type Ticket = u64;
@@ -103,6 +103,8 @@ pub struct Call {
     pub partition: PartitionId,
     /// The version that a write gets. `None` turns a write into [`Outcome::WriteRefused`].
     pub next_version: Option<Version>,
+    /// The feature version of the cluster.
+    pub feature_version: FeatureVersion,
     /// The current wall time.
     pub wall_time: WallTime,
     /// See [`rushkv_commands::Environment::latest_wall_time`].

@@ -3,7 +3,9 @@
 //!
 //! Every part is absolute. So a payload is applied without reading anything, and applying it twice is harmless.
 
-use rushkv_commands::{Header, Key, Keyspace, MUTATION_FORMAT_VERSION, Mutation, decode_mutations};
+use rushkv_commands::{
+    Header, Key, Keyspace, MUTATION_FORMAT_VERSION, Mutation, VERSION_OFFSET_KEY, decode_mutations,
+};
 use rushkv_types::WallTime;
 use rushkv_types::storage::{StorageError, StorageResult};
 
@@ -12,6 +14,8 @@ use crate::layout::build_corruption;
 /// The version of the payload format and of the engine layout. A backup never reads its objects, so a new layout
 /// also needs a new version of the replica catalog.
 const FORMAT_VERSION: u8 = 2;
+/// The format that also holds [`PartitionState::version_offset`]. It is written only if that is not 0.
+const OFFSET_FORMAT_VERSION: u8 = 3;
 const _: () = assert!(MUTATION_FORMAT_VERSION == 1, "a new mutation format needs a new FORMAT_VERSION");
 
 /// The replicated values that describe a whole partition.
@@ -25,14 +29,19 @@ pub(crate) struct PartitionState {
     pub expiring_key_count: u64,
     /// The number of hidden keys.
     pub hidden_key_count: u64,
+    /// See [`rushkv_commands::Environment::version_offset`].
+    pub version_offset: u64,
 }
 
 impl PartitionState {
-    /// Adds `sign` to the counts that include `key`, whose header is `header`.
+    /// Adds `sign` to the counts that include `key`, whose header is `header`. A new header may also set the version offset.
     pub fn count_header(&mut self, key: Key<'_>, header: &Header<'_>, sign: i64) {
         let add_sign =
             |count: &mut u64| *count = count.checked_add_signed(sign).expect("key counts are exact");
         if key.keyspace == Keyspace::Hidden {
+            if sign > 0 && key == VERSION_OFFSET_KEY {
+                self.version_offset = header.version.0;
+            }
             return add_sign(&mut self.hidden_key_count);
         }
         add_sign(&mut self.key_count);
@@ -62,7 +71,7 @@ pub(crate) struct Payload<'a> {
 }
 
 type Prefix = (u8, bool, [u64; 4]);
-const MAX_PREFIX_BYTES: usize = 42;
+const MAX_PREFIX_BYTES: usize = 52;
 
 /// Iterates over the mutations of a log `entry`, or returns `None` if it is a fragment.
 pub fn iter_entry_mutations(entry: &[u8]) -> Option<impl Iterator<Item = rushkv_commands::Mutation<'_>>> {
@@ -73,13 +82,17 @@ pub fn iter_entry_mutations(entry: &[u8]) -> Option<impl Iterator<Item = rushkv_
 impl<'a> Payload<'a> {
     #[inline]
     pub fn decode_payload(bytes: &'a [u8]) -> StorageResult<Self> {
-        let Ok(((FORMAT_VERSION, clears_partition, fields), mutations)) =
-            postcard::take_from_bytes::<Prefix>(bytes)
-        else {
-            return Err(describe_invalid_payload(bytes));
+        let decode_prefix = || match postcard::take_from_bytes::<Prefix>(bytes).ok()? {
+            (prefix @ (FORMAT_VERSION, ..), mutations) => Some((prefix, (0, mutations))),
+            (prefix @ (OFFSET_FORMAT_VERSION, ..), rest) => {
+                Some((prefix, postcard::take_from_bytes(rest).ok()?))
+            }
+            _ => None,
         };
+        let ((_, clears_partition, fields), (version_offset, mutations)) =
+            decode_prefix().ok_or_else(|| describe_invalid_payload(bytes))?;
         let [time, key_count, expiring_key_count, hidden_key_count] = fields;
-        let state = PartitionState { time, key_count, expiring_key_count, hidden_key_count };
+        let state = PartitionState { time, key_count, expiring_key_count, hidden_key_count, version_offset };
         Ok(Self { state, clears_partition, mutations })
     }
 
@@ -91,11 +104,18 @@ impl<'a> Payload<'a> {
 
     #[inline]
     pub fn encode_into(&self, output: &mut Vec<u8>) {
-        let PartitionState { time, key_count, expiring_key_count, hidden_key_count } = self.state;
-        let prefix: Prefix =
-            (FORMAT_VERSION, self.clears_partition, [time, key_count, expiring_key_count, hidden_key_count]);
+        let PartitionState { time, key_count, expiring_key_count, hidden_key_count, version_offset } =
+            self.state;
+        let fields = [time, key_count, expiring_key_count, hidden_key_count];
         let mut buffer = [0; MAX_PREFIX_BYTES];
-        let prefix = postcard::to_slice(&prefix, &mut buffer).expect("the buffer holds the longest prefix");
+        let prefix = match version_offset {
+            0 => postcard::to_slice::<Prefix>(&(FORMAT_VERSION, self.clears_partition, fields), &mut buffer),
+            _ => postcard::to_slice(
+                &(OFFSET_FORMAT_VERSION, self.clears_partition, fields, version_offset),
+                &mut buffer,
+            ),
+        };
+        let prefix = prefix.expect("the buffer holds the longest prefix");
         output.reserve_exact(prefix.len() + self.mutations.len());
         output.extend_from_slice(prefix);
         output.extend_from_slice(self.mutations);
@@ -110,9 +130,11 @@ impl<'a> Payload<'a> {
 #[cold]
 fn describe_invalid_payload(bytes: &[u8]) -> StorageError {
     match bytes.first() {
-        Some(&version) if version != FORMAT_VERSION => StorageError::Corrupt(format!(
-            "a payload has format version {version}; this build supports version {FORMAT_VERSION}"
-        )),
+        Some(&version) if !matches!(version, FORMAT_VERSION | OFFSET_FORMAT_VERSION) => {
+            StorageError::Corrupt(format!(
+                "a payload has format version {version}; this build supports {FORMAT_VERSION} and {OFFSET_FORMAT_VERSION}"
+            ))
+        }
         _ => build_corruption("a payload"),
     }
 }

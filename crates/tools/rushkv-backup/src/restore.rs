@@ -1,5 +1,6 @@
 //! `admin restore`: checks a backup, then replays its commands through the native client.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
@@ -7,7 +8,8 @@ use rushkv_cli_support::admin_client::AdminClient;
 use rushkv_client::{Client, Request};
 use rushkv_proxy::Keyspace;
 use rushkv_resp::Reply;
-use rushkv_types::Slot;
+use rushkv_types::{FeatureVersion, Slot, compute_slot, get_partition};
+use tokio::task::JoinSet;
 
 use super::create::RETRY_TIMEOUT;
 use super::format::{Manifest, visit_commands};
@@ -54,6 +56,14 @@ pub async fn restore_backup(
     // The first check fails early, and the second covers the time that reading the files takes.
     require_empty_cluster(client, 0).await?;
     check_files(options, &manifest).context("nothing was restored")?;
+    match status.feature_version {
+        FeatureVersion::V0 => {
+            eprintln!("warning: the upgrade is not finalized, so keys may get versions that they had before")
+        }
+        _ => {
+            advance_versions(client, status.partitions.len() as u32).await.context("nothing was restored")?
+        }
+    }
     lock_empty_cluster(client).await?;
 
     let (workers, config) =
@@ -84,6 +94,23 @@ pub async fn restore_backup(
         .context("the restore is incomplete; empty the cluster before repeating it")?;
     unlock_cluster(client).await.context("all keys were restored")?;
     print_summary("restored", &options.directory, &manifest, is_json)
+}
+
+/// Moves the versions of all partitions beyond any that a client can hold from the source cluster.
+async fn advance_versions(client: &AdminClient, partition_count: u32) -> anyhow::Result<()> {
+    let mut partition_keys = BTreeMap::new();
+    for key in (0u64..).map(|index| index.to_string()) {
+        partition_keys.insert(get_partition(compute_slot(key.as_bytes()), partition_count), key);
+        if partition_keys.len() == partition_count as usize {
+            break;
+        }
+    }
+    let (client, mut calls) = (Client::new(client.get_config().clone()), JoinSet::new());
+    for key in partition_keys.into_values() {
+        let client = client.clone();
+        calls.spawn(async move { client.execute_command(&["RKV.ADVANCE", &key]).await.map(drop) });
+    }
+    calls.join_all().await.into_iter().collect::<Result<(), _>>().context("cannot advance the versions")
 }
 
 /// Creates [`LOCK_KEY`], which only one of several concurrent restores can do. Fails if the cluster has another key.

@@ -423,3 +423,36 @@ fn restore_outlasts_an_outage_beyond_the_default_call_timeout() {
     });
     assert_eq!(source.read_key(INBOX.as_bytes()), expected);
 }
+
+#[test]
+fn restored_cluster_reuses_no_version_of_its_source() {
+    let (source, directory) = (Database::start(3, 2), tempfile::tempdir().unwrap());
+    let write_key = |database: &Database, key: &str| {
+        let response = database.runtime.block_on(database.client.execute_command(&["INCR", key])).unwrap();
+        let reported_version = database.execute_command(&["RKV.VERSION", key]).as_integer();
+        assert_eq!(reported_version, Some(response.version as i64));
+        response.version
+    };
+    let keys: Vec<_> = (0..20).map(|index| format!("key{index}")).collect();
+    keys.iter().for_each(|key| _ = write_key(&source, key));
+    source.run_admin("backup", directory.path()).unwrap();
+    // Clients also hold the versions of writes that the backup lacks.
+    let max_source_version = keys.iter().map(|key| write_key(&source, key)).max().unwrap();
+    let mut target = Database::start(3, 5);
+    target.run_admin("restore", directory.path()).unwrap();
+    let read_versions = |database: &Database| -> Vec<_> {
+        keys.iter()
+            .map(|key| database.execute_command(&["RKV.VERSION", key]).as_integer().unwrap() as u64)
+            .collect()
+    };
+    let restored_versions = read_versions(&target);
+    assert!(restored_versions.iter().all(|version| (max_source_version + 1..1 << 53).contains(version)));
+    target.cluster.run_admin(&["verify"]).unwrap();
+    target.kill_primary(&keys[0]);
+    assert_eq!(read_versions(&target), restored_versions);
+    for (key, version) in keys.iter().zip(restored_versions) {
+        let reply = target.execute_command(&["RKV.IFVERSION", key, &version.to_string(), "INCR", key]);
+        assert_eq!(reply.as_integer(), Some(2));
+        assert!(write_key(&target, key) > version);
+    }
+}

@@ -40,7 +40,7 @@ pub fn admit_clear(
                 return Ok(ClearAdmission::Answered(Version::NONE));
             }
             Admission::Execute { retain_until } => {
-                session_slot.put_record(mutations, environment.next_version, retain_until, OK_REPLY)
+                session_slot.put_record(mutations, environment.get_write_version(), retain_until, OK_REPLY)
             }
         }
     }

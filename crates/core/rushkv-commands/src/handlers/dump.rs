@@ -89,7 +89,7 @@ pub(crate) fn execute_restore(context: &mut Context<'_>, arguments: &[&[u8]]) ->
     let header = Header {
         object_type,
         expires_at,
-        version: context.environment.next_version,
+        version: context.environment.get_write_version(),
         member_count: member_count as u64,
         value: &[],
     };

@@ -119,6 +119,7 @@ impl Partition {
             partition_time: self.partition_time,
             next_version: self.version + 1,
             seed: self.seed,
+            ..Environment::default()
         };
         let (mut reply, mut mutations) = (b"earlier reply".to_vec(), MutationBuffer::default());
         self.loaded_reads.clear();

@@ -12,7 +12,7 @@ use rushkv_resp::native::{Envelope, Watches};
 use rushkv_resp::{Protocol, ReplyWriter};
 use rushkv_store::{Call, KeyScan, Outcome};
 use rushkv_types::driver::Host;
-use rushkv_types::{PartitionId, Slot, Version, compute_slot, get_partition, get_slot_range};
+use rushkv_types::{EntryId, PartitionId, Slot, Version, compute_slot, get_partition, get_slot_range};
 
 use crate::Server;
 use crate::compat::late_writes::LateTimes;
@@ -407,7 +407,7 @@ impl Server {
                     self.now = host.read_clock();
                     self.counters.writes += 1;
                     self.waiting.wake_blocked_requests(header.slot, body, payload, self.now);
-                    self.await_commit(original, Dependency::OwnEntry(entry), entry.version, reply);
+                    self.await_own_entry(original, entry, reply);
                     return None;
                 }
                 // The read met a key that has expired, and must log its deletion.
@@ -494,6 +494,7 @@ impl Server {
         Call {
             partition,
             next_version: None,
+            feature_version: self.replicator.get_feature_version(),
             wall_time,
             latest_wall_time,
             has_clock_disagreement: self.replicator.has_clock_disagreement(),
@@ -512,6 +513,11 @@ impl Server {
             return None;
         }
         self.replicator.get_next_version(partition)
+    }
+
+    #[inline]
+    fn await_own_entry(&mut self, request: &Request<'_>, entry: EntryId, reply: &[u8]) {
+        self.await_commit(request, Dependency::OwnEntry(entry), self.store.get_reply_version(), reply);
     }
 
     fn count_keys(
@@ -543,7 +549,7 @@ impl Server {
         let commit_dependency = match self.store.clear_partition(call, header.envelope, reply) {
             Outcome::Write(payload) => {
                 let entry = self.replicator.append_entry(partition, payload);
-                self.await_commit(request, Dependency::OwnEntry(entry), entry.version, reply);
+                self.await_own_entry(request, entry, reply);
                 return None;
             }
             Outcome::Read => None,

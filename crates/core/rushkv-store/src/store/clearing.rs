@@ -1,6 +1,6 @@
 //! The write that deletes all user keys of a partition.
 
-use rushkv_commands::{ClearAdmission, Environment, admit_clear};
+use rushkv_commands::{ClearAdmission, admit_clear};
 use rushkv_resp::native::Envelope;
 use rushkv_types::Version;
 
@@ -23,10 +23,10 @@ impl Store {
         }
         let Some(next_version) = call.next_version else { return Outcome::WriteRefused };
         let now = call.wall_time.max(partition.pending_state.time);
-        let environment = Environment { now, next_version, ..Environment::default() };
+        let environment = call.create_environment(now, partition, 0);
         let view = CacheView::new(&partition.cache, true, self.compute_view_limits(None));
         match admit_clear(&view, envelope, &environment, reply, &mut self.mutations) {
-            Ok(ClearAdmission::Execute) => {}
+            Ok(ClearAdmission::Execute) => self.reply_version = environment.get_write_version(),
             Ok(ClearAdmission::Answered(version)) => {
                 self.reply_version = version;
                 return match view.dependency.get() {

@@ -75,7 +75,7 @@ pub struct Store {
 
 impl Call {
     #[inline]
-    fn create_environment(self, now: WallTime, partition_time: WallTime, seed: u64) -> Environment {
+    fn create_environment(self, now: WallTime, partition: &Partition, seed: u64) -> Environment {
         let Self { latest_wall_time, has_clock_disagreement, is_time_unverified, .. } = self;
         let next_version = self.next_version.unwrap_or(Version::NONE);
         Environment {
@@ -83,8 +83,10 @@ impl Call {
             latest_wall_time,
             has_clock_disagreement,
             is_time_unverified,
-            partition_time,
+            partition_time: partition.cache.state.time,
             next_version,
+            version_offset: partition.pending_state.version_offset,
+            feature_version: self.feature_version,
             seed,
         }
     }
@@ -161,7 +163,7 @@ impl Store {
             let partition_time = partition.cache.state.time;
             let now =
                 call.wall_time.max(if sees_pending { partition.pending_state.time } else { partition_time });
-            let environment = call.create_environment(now, partition_time, seed);
+            let environment = call.create_environment(now, partition, seed);
             let view = CacheView::new(&partition.cache, sees_pending, self.compute_view_limits(waiter));
             let result =
                 rushkv_commands::execute_request(&view, request, &environment, reply, &mut self.mutations);

@@ -249,7 +249,7 @@ impl Store {
                 } else {
                     partition.cache.state.time
                 }),
-                partition.cache.state.time,
+                partition,
                 seed,
             )
         };

@@ -82,6 +82,7 @@ impl Harness {
         Call {
             partition: PARTITION,
             next_version,
+            feature_version: rushkv_types::FeatureVersion::LATEST,
             wall_time: self.wall_time,
             latest_wall_time: 0,
             has_clock_disagreement: false,

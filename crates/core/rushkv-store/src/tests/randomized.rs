@@ -213,6 +213,8 @@ impl Simulation {
                 now: call.wall_time.max(models[time_version.0 as usize].time),
                 partition_time: models[committed_version.0 as usize].time,
                 next_version,
+                version_offset: 0,
+                feature_version: rushkv_types::FeatureVersion::LATEST,
                 seed: 0,
             };
             let (model, mut reply, mut mutations) =
