@@ -53,3 +53,47 @@ pub fn find_newer_record(storage: Storage<'_>) -> StorageResult<Option<String>> 
     })?;
     Ok(finding)
 }
+
+#[cfg(test)]
+#[macro_use]
+#[path = "../../../base/rushkv-types/tests/golden/samples.rs"]
+mod samples;
+
+#[cfg(test)]
+mod tests {
+    use rushkv_types::extension::Extensions;
+    use rushkv_types::{ClusterVersions, FeatureVersion};
+
+    use super::*;
+    use crate::cluster::frame_relay::FrameRelayHeader;
+    use crate::cluster::map_relay::RelayFrame;
+    use crate::snapshot::messages::SnapshotRecord;
+    use crate::storage::catalog::{ReplicaRecord, encode_record};
+    use crate::storage::shared_log::LogRecord;
+
+    #[test]
+    fn frames_and_records_keep_their_encoding() {
+        assert_postcard_samples_match!("FrameHeader", FrameHeader);
+        assert_postcard_samples_match!("PeerEnvelope", Envelope<'_>);
+        assert_postcard_samples_match!("RelayHeader", FrameRelayHeader);
+        assert_postcard_samples_match!("RelayFrame", RelayFrame);
+        assert_postcard_samples_match!("SnapshotRecord", SnapshotRecord<'_>);
+        assert_postcard_samples_match!("LogRecord", LogRecord);
+        assert_postcard_samples_match!("ReplicaRecord", ReplicaRecord);
+    }
+
+    #[test]
+    fn catalog_record_has_the_new_format_only_with_extensions() {
+        samples::assert_samples_match("StoreRecord", |bytes| {
+            let (record, mut extensions): (StoreRecord, Extensions) =
+                decode_record(&[&[CATALOG_FORMAT_VERSION], bytes].concat()).unwrap();
+            let old_value = encode_record(&record, &extensions);
+            ClusterVersions { prepared: FeatureVersion::V1, active: FeatureVersion::V0 }
+                .write_to(&mut extensions);
+            let new_value = encode_record(&record, &extensions);
+            assert_eq!((old_value[0], new_value[0]), (4, 5));
+            assert_eq!(decode_record::<StoreRecord>(&new_value).unwrap().1, extensions);
+            Ok(old_value[1..].to_vec())
+        });
+    }
+}

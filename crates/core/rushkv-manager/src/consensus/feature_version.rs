@@ -71,3 +71,48 @@ fn describe_newer_command(entry: &Entry) -> Option<String> {
     };
     is_newer.then(|| format!("the manager command {command:?}"))
 }
+
+#[cfg(test)]
+#[macro_use]
+#[path = "../../../../base/rushkv-types/tests/golden/samples.rs"]
+mod samples;
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use rushkv_log::LogPosition;
+    use rushkv_types::FeatureVersion;
+    use rushkv_types::frame::append_value;
+
+    use super::*;
+    use crate::consensus::raft::{Image, LogPoint, Record};
+    use crate::state::ClusterState;
+
+    #[test]
+    fn frames_and_records_keep_their_encoding() {
+        assert_postcard_samples_match!("ManagerEnvelope", Envelope);
+        assert_postcard_samples_match!("Command", (WallTime, Command));
+        assert_postcard_samples_match!("ManagerRecord", Record);
+        assert_postcard_samples_match!("StateFile", (LogPosition, Image));
+    }
+
+    #[test]
+    fn snapshot_carries_extensions_from_version_one_on() {
+        for version in [FeatureVersion::V0, FeatureVersion::V1] {
+            let (mut state, versions) =
+                (ClusterState::default(), ClusterVersions { prepared: version, active: version });
+            versions.write_to(&mut state.map.extensions);
+            state.extensions.set(&NodeVersions::default());
+            let content = Content::Snapshot { point: LogPoint::default(), state: Arc::new(state) };
+            let mut bytes = Vec::new();
+            append_value(&mut bytes, &Body::from_message(Message { receiver: 1, term: 1, content }));
+            let body = take_value::<Body>(&mut &bytes[..]).unwrap().resolve_extensions().unwrap();
+            let Body::Raft(Message { content: Content::Snapshot { state, .. }, .. }) = body else {
+                panic!("{body:?}")
+            };
+            assert_eq!(state.map.get_versions(), versions);
+            assert_eq!(state.extensions.is_empty(), version == FeatureVersion::V0);
+        }
+    }
+}
