@@ -83,11 +83,12 @@ class StockClientTest(unittest.TestCase):
         self.cluster = self.enterContext(DevCluster(server_count=4, is_secure=True, options=["--faults"]))
         self.credentials = self.cluster.secrets / "clients/default"
         self.uses_replicas = False
+        self.seed_addresses = self.cluster.address
 
     def start_program(self, name: str) -> "subprocess.Popen[str]":
         command = [
             *PROGRAMS.get(name, ["node", f"node/{name}.mjs"]),
-            self.cluster.address,
+            self.seed_addresses,
             str(self.credentials),
         ]
         command += ["replicas"] if self.uses_replicas else []
@@ -158,6 +159,25 @@ class StockClientTest(unittest.TestCase):
     def test_isolated_primary(self) -> None:
         self.check_failover(lambda node: node.keep_fault("block *"))
 
+    def test_cluster_libraries_get_the_guarantees_of_the_proxy(self) -> None:
+        self.seed_addresses = self.enterContext(self.cluster.run_proxy()).address
+        self.credentials = self.cluster.secrets / "clients/admin"
+        client = self.connect_redis_py()
+        self.assertEqual([node.name for node in client.get_nodes()], [self.seed_addresses])
+        process = self.start_program("proxy-cluster")
+        self.check_failover(Node.keep_stopped)
+        keys = sorted(key.decode() for key in client.scan_iter())
+        self.assertEqual(client.dbsize(target_nodes=client.PRIMARIES), len(keys))
+        for name, result in json.loads(process.communicate()[0]).items():
+            numbers = result["numbers"]
+            self.assertEqual(len(numbers), len(set(numbers)), f"{name} applied a write twice")
+            self.assertLessEqual({result["lastNumber"], *result["acknowledged"]}, set(numbers), name)
+            if name != "glide":  # It gives concurrent calls no order.
+                self.assertEqual(numbers, sorted(numbers), f"{name} reordered its writes")
+            self.assertEqual((result["keyCount"], sorted(result["keys"])), (len(keys), keys), name)
+        self.assertTrue(client.flushall())
+        self.assertEqual(client.keys(), [])
+
     def test_node_redis_starts_with_a_dead_server_in_its_slot_map(self) -> None:
         with contextlib.ExitStack() as stack:
             for manager in self.cluster.managers:
@@ -214,10 +234,11 @@ class StockClientTest(unittest.TestCase):
     def connect_redis_py(
         self, strategy: LoadBalancingStrategy | None = None, library_name: str = "redis-py"
     ) -> RedisCluster:
-        host, port = self.cluster.servers[0].address.split(":")
+        host, port = self.seed_addresses.split(",")[0].split(":")
         client = RedisCluster(
             host,
             int(port),
+            username=(self.credentials / "username").read_text().strip(),
             password=(self.credentials / "password").read_text().strip(),
             ssl=True,
             ssl_ca_certs=str(self.credentials / "ca.pem"),
@@ -258,24 +279,22 @@ class StockClientTest(unittest.TestCase):
             lengths = pipeline.rpush("numbers", 1).rpush("numbers", 2).execute(raise_on_error=False)
         self.assertNotEqual(lengths, [2, 1], "the writes were reordered")
 
-    def test_key_count_after_a_reconnect_with_a_slot_map_that_lacks_a_server(self) -> None:
-        server = self.cluster.servers[-1]
+    def test_count_and_flush_after_a_reconnect_with_a_slot_map_that_lacks_a_server(self) -> None:
+        server, self.credentials = self.cluster.servers[-1], self.cluster.secrets / "clients/admin"
         with server.keep_stopped():
             self.wait_for_primaries(server, False)
             client = self.connect_redis_py()
             client.mset_nonatomic({f"key{index}": index for index in range(200)})
         self.wait_for_primaries(server, True)
         self.cluster.run_admin("balance", "wait")
-        key_counts = []
-
-        def count_keys() -> bool:
-            client.disconnect_connection_pools()  # type: ignore[no-untyped-call]
-            with contextlib.suppress(ResponseError):  # It is UNCERTAIN for 2 s after a move.
-                key_counts.append(client.dbsize(target_nodes=client.PRIMARIES))
-            return bool(key_counts)
-
-        wait_until(count_keys, "a successful DBSIZE")
-        self.assertEqual(key_counts, [200])
+        client.disconnect_connection_pools()  # type: ignore[no-untyped-call]
+        self.assertNotIn(server.address, [node.name for node in client.get_primaries()])
+        with self.assertRaisesRegex(ResponseError, "use RKV.DBSIZE"):
+            client.dbsize(target_nodes=client.PRIMARIES)
+        self.assertEqual(client.execute_command("RKV.DBSIZE", target_nodes=client.RANDOM), 200)
+        self.assertEqual(len(set(client.scan_iter())), 200)
+        self.assertTrue(client.flushall())
+        self.assertEqual(self.connect_redis_py().keys(target_nodes=client.PRIMARIES), [])
 
     def test_replica_only_reads_reach_the_primary_if_they_need_it(self) -> None:
         client = self.connect_redis_py(LoadBalancingStrategy.RANDOM_REPLICA, "redis-py(unordered)")
@@ -420,6 +439,15 @@ class ProxyClientTest(unittest.TestCase):
         keys = [f"{{user}}:{name}" for name in ["redis-py", "ioredis", "node-redis", "valkey-cli"]]
         self.assertEqual(client.mget(keys), [b"%d" % increment_count] * len(keys))
 
+    def test_slot_map_repeats_the_host_name_that_the_client_verifies(self) -> None:
+        cluster = self.enterContext(DevCluster(is_secure=True))
+        port = int(self.enterContext(cluster.run_proxy()).address.split(":")[1])
+        password = (cluster.secrets / "clients/default/password").read_text().strip()
+        authority = str(cluster.secrets / "node/ca.pem")
+        client = Redis("localhost", port, password=password, ssl=True, ssl_ca_certs=authority)
+        [[_, _, primary]] = self.enterContext(client).execute_command("CLUSTER", "SLOTS")
+        self.assertEqual(primary[:2], [b"localhost", port])
+
     def test_half_closed_tls_connection_gets_all_replies(self) -> None:
         cluster = self.enterContext(DevCluster(is_secure=True))
         host, port = self.enterContext(cluster.run_proxy()).address.split(":")
@@ -451,18 +479,29 @@ class TlsVersionTest(unittest.TestCase):
 
 
 class ValkeyToolTest(unittest.TestCase):
-    @known_issue("UNCERTAIN")
-    def test_bigkeys_after_a_restart(self) -> None:
+    def test_key_tools_after_a_restart(self) -> None:
         cluster = self.enterContext(DevCluster())
-        server = cluster.servers[0]
+        server, proxy = cluster.servers[0], self.enterContext(cluster.run_proxy())
+
+        def run_cli(node: Node, *arguments: str) -> str:
+            command = ["valkey-cli", "-u", f"redis://{node.address}", *arguments]
+            result = subprocess.run(command, capture_output=True, text=True, check=False)
+            return result.stdout + result.stderr
+
+        keys = [f"key{index}" for index in range(10)]
+        for key in keys:
+            self.assertEqual(run_cli(proxy, "SET", key, "1"), "OK\n")
         server.stop_process(signal.SIGTERM)
         server.start_process()
         cluster.wait_until_healthy()
-        cluster.run_admin("balance", "wait")
-        time.sleep(3)  # DBSIZE is UNCERTAIN for 2 s after any move.
-        command = ["valkey-cli", "-u", f"redis://{server.address}", "--bigkeys"]
-        result = subprocess.run(command, capture_output=True, text=True, check=False)
-        self.assertEqual(result.returncode, 0, result.stderr)
+        self.assertEqual(sorted(run_cli(server, "--scan").split()), keys)
+        self.assertIn("use RKV.DBSIZE", run_cli(server, "--bigkeys"))
+        self.assertIn("Sampled 10 keys", run_cli(proxy, "--bigkeys"))
+
+        def has_counted_keys() -> bool:  # It fails if a primary changes meanwhile.
+            return "10 keys in 3" in run_cli(server, "--cluster", "info", server.address)
+
+        wait_until(has_counted_keys, "the key count of --cluster info")
 
     @known_issue("could not find node")
     def test_benchmark_survives_the_return_of_a_server(self) -> None:
@@ -489,7 +528,7 @@ class ValkeyToolTest(unittest.TestCase):
             self.fail(f"valkey-benchmark exited: {process.communicate(timeout=10)[1]}")
 
     def test_command_line_and_benchmark(self) -> None:
-        # With the default timeouts, a loaded machine causes failovers, and with them the two known issues above.
+        # With the default timeouts, a loaded machine causes failovers, and with them the two limitations above.
         options = [f"--server-option={bound}-eviction-timeout=60000" for bound in ("min", "max")]
         cluster = self.enterContext(DevCluster(options=options))
         # The `--cluster` commands visit the servers in turn, and would miss a partition that moves.

@@ -8,7 +8,7 @@ use rushkv_sim::plan::{DataLoss, FaultKind};
 use rushkv_types::Random;
 use rushkv_types::driver::ConnectionId;
 
-use crate::harness::{CRASH, Script, run_script};
+use crate::harness::{CRASH, MANAGERS, Script, run_script};
 
 const KEY_COUNT: usize = 20;
 
@@ -297,6 +297,42 @@ fn count_and_flush_fail_while_a_partition_is_unreachable() {
     script.cut_link(&[server], &members, 60_000);
     assert_eq!(execute_on_new_connection(&mut script, server, "RKV.DBSIZE"), "TRYAGAIN");
     assert_eq!(execute_on_new_connection(&mut script, server, "FLUSHALL"), "UNCERTAIN");
+}
+
+#[test]
+#[should_panic(expected = "the client misses keys")]
+fn known_issue_client_that_drops_an_unscanned_server_misses_keys_at_the_first_failover() {
+    let mut script = start_empty_cluster(1);
+    write_keys_at_all_servers(&mut script);
+    let (mut servers, mut key_count) = (list_primaries(&script), 0);
+    let last_server = servers.pop_last().unwrap();
+    for &server in &servers {
+        let session = script.open_session(server);
+        key_count += scan_to_end(&mut script, session, "0", Vec::new());
+    }
+    script.inject_fault(&[last_server], CRASH, 5_000);
+    script.run_for(3_000);
+    // The client reloads the slot map, and finds no server that it has not scanned.
+    assert_eq!(list_primaries(&script), servers);
+    assert_eq!(key_count, KEY_COUNT, "the client misses keys");
+}
+
+#[test]
+#[should_panic(expected = "the client misses keys")]
+fn known_issue_count_misses_keys_while_no_listed_server_has_heard_of_the_first_failover() {
+    let mut script = Script::start_cluster(1, |plan| plan.topology.server_count = 4);
+    write_keys(&mut script);
+    let members @ [primary, first, second] = script.get_members();
+    let informed_server =
+        script.simulation.cluster.get_servers().find(|server| !members.contains(server)).unwrap();
+    let sources = [&MANAGERS[..], &[informed_server]].concat();
+    script.inject_fault(&[primary], CRASH, 20_000);
+    script.impair_link(&sources, &[first, second], LinkEffect::DelayMs(500), 20_000);
+    script.set_load_enabled(true);
+    script.wait_until(|script| script.list_members().first().is_some_and(|&member| member != primary));
+    // A client that loads the slot map from `informed_server` lists only the new primary.
+    let new_primary = script.get_primary();
+    assert_ne!(execute_on_new_connection(&mut script, new_primary, "DBSIZE"), "0", "the client misses keys");
 }
 
 #[test]
