@@ -320,6 +320,16 @@ class DevCluster(Cluster):
         wait_until(try_fetch_status, "a reply to admin status")
         return json.loads(results[-1].stdout)
 
+    def finalize_upgrade(self) -> None:
+        """Repeats the command while it is refused because a node is late with its heartbeat."""
+
+        def try_finalization() -> bool:
+            result = self.try_admin("upgrade", "finalize")
+            assert "do not support" not in result.stderr, result.stderr
+            return result.returncode == 0
+
+        wait_until(try_finalization, "a finalization")
+
     def fetch_primary(self, hash_key: str) -> Node:
         partitions = self.fetch_status()["partitions"]
         return self.find_node(partitions[compute_partition(hash_key.encode(), len(partitions))]["primary"])

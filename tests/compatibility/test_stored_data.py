@@ -52,7 +52,7 @@ class StoredDataTest(unittest.TestCase):
                 cluster.wait_until_healthy()
                 self.assertEqual(cluster.fetch_status()["feature_version"], int(start_count == 3))
                 if start_count == 2:
-                    cluster.run_admin("upgrade", "finalize")
+                    cluster.finalize_upgrade()
                 cluster.run_admin("verify")
                 client = cluster.connect_client()
                 for command in self.expected["once_commands"]:

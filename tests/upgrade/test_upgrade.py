@@ -5,6 +5,7 @@ import os
 import signal
 import subprocess
 import tempfile
+import time
 import unittest
 from pathlib import Path
 
@@ -110,7 +111,9 @@ class UpgradeTest(unittest.TestCase):
 
             self.restart_nodes(cluster.servers + cluster.managers, CURRENT)
             self.assert_versions(0, 1)
-            self.assertIn("feature version 1 is active", cluster.run_admin("upgrade", "finalize"))
+            start_time = time.monotonic()
+            cluster.finalize_upgrade()
+            print(f"The finalization took {time.monotonic() - start_time:.1f} s.")
             self.assert_versions(1, 1)
             self.wait_for_load()
             bench_load.wait_for_steps(1)

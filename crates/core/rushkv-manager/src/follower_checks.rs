@@ -20,13 +20,12 @@ pub struct FollowerLinks<'a> {
     pub id: ManagerId,
     pub address: &'a str,
     pub server_count: usize,
-    /// Absent if the follower's release does not report it.
-    pub linked_managers: Option<&'a [ManagerId]>,
+    pub linked_managers: &'a [ManagerId],
 }
 
 impl FollowerLinks<'_> {
     fn lacks_link(&self, other: &Self) -> bool {
-        self.linked_managers.is_some_and(|ids| !ids.contains(&other.id))
+        !self.linked_managers.contains(&other.id)
     }
 }
 

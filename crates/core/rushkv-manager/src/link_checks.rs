@@ -13,7 +13,7 @@ pub const LINK_CHECK_TIMEOUT: Duration = Duration::from_secs(2);
 /// The results of the latest checks.
 #[derive(Clone, Default)]
 pub struct LinkResults {
-    /// The latest report of each store. A server of an earlier release has none.
+    /// The latest report of each store.
     reports: BTreeMap<StoreId, LinkReport>,
     /// The stores that send heartbeats, but have not finished a check in time.
     pub overdue_stores: BTreeSet<StoreId>,

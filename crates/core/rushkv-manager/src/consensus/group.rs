@@ -179,7 +179,7 @@ impl Consensus {
                 id: peer.id,
                 address,
                 server_count: peer.hello.reach.get_server_count(),
-                linked_managers: peer.hello.linked_managers.as_deref(),
+                linked_managers: peer.hello.linked_managers.as_deref().unwrap_or_default(),
             })
             .collect()
     }
