@@ -26,8 +26,7 @@ pub enum FrameKind {
     KeyScan = 5,
     /// A [`crate::control::ClusterHealth`] message.
     Health = 6,
-    /// The notice of a client's open `WATCH`, between two servers.
-    WatchNotice = 7,
+    // Servers of 0.3.0 send kind 7, which is ignored.
     /// A [`Self::Peer`] frame on its way through a third server.
     FrameRelay = 8,
     /// The requests that a server forwards for its clients, and their barriers. It needs feature version 1.
@@ -111,7 +110,6 @@ pub fn split_frame(frame: &[u8]) -> Result<(FrameKind, &[u8]), FrameError> {
         [WIRE_VERSION, 4, body @ ..] => Ok((FrameKind::MapRelay, body)),
         [WIRE_VERSION, 5, body @ ..] => Ok((FrameKind::KeyScan, body)),
         [WIRE_VERSION, 6, body @ ..] => Ok((FrameKind::Health, body)),
-        [WIRE_VERSION, 7, body @ ..] => Ok((FrameKind::WatchNotice, body)),
         [WIRE_VERSION, 8, body @ ..] => Ok((FrameKind::FrameRelay, body)),
         [WIRE_VERSION, 9, body @ ..] => Ok((FrameKind::Forwarding, body)),
         [version, ..] if *version != WIRE_VERSION => Err(FrameError::UnsupportedVersion(*version)),

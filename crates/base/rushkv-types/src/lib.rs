@@ -1,6 +1,5 @@
 //! Identifiers, time, the cluster map, manager messages and the driver interface.
 
-mod client_fingerprint;
 pub mod control;
 pub mod driver;
 pub mod extension;
@@ -18,7 +17,6 @@ pub mod survey;
 mod time;
 mod turn_share;
 
-pub use client_fingerprint::ClientFingerprint;
 pub use feature_version::{ClusterVersions, FeatureVersion, NodeVersions, ReleaseRefusal};
 pub use ids::{Address, ClusterId, EntryId, Epoch, Member, PartitionId, ReplicaId, StoreId, Version};
 pub use map::{ClusterMap, Configuration, MapDelta, REPLICA_COUNT, StoreInfo, StoreRecord, StoreState};

@@ -30,9 +30,6 @@ mod settings;
 
 pub use admin::statistics::{Metric, ServerCounters, ServerStatistics};
 pub use compat::resend_risk::ResendRisk;
-pub use compat::watch_notices::{
-    NOTICE_LIFETIME as WATCH_NOTICE_LIFETIME, OPEN_WATCH_TIMEOUT, can_library_lose_watches,
-};
 pub use frontend::local::{REDIS_VERSION, write_hello_reply};
 pub use frontend::single_shard::execute_single_shard_command;
 pub use frontend::users::{DEFAULT_USER_NAME, InvalidPasswordHash, PasswordHash, SALT_BYTES, User, UserRole};

@@ -17,9 +17,9 @@ use crate::admin::slow_log::SlowLog;
 use crate::compat::departed_primaries::DepartedPrimaries;
 use crate::compat::forwarded_scans::ForwardedScans;
 use crate::compat::late_writes::ArrivalClock;
+use crate::compat::lost_watches::LostWatches;
 use crate::compat::outages::Outages;
 use crate::compat::scan_cursors::ScanCursors;
-use crate::compat::watch_notices::WatchNotices;
 use crate::executor::commits::UncommittedReplies;
 use crate::executor::request::Origin;
 use crate::executor::waiting::{Wait, WaitingRequests};
@@ -78,7 +78,7 @@ pub struct Server {
     pub(crate) departed_primaries: DepartedPrimaries,
     pub(crate) scan_cursors: ScanCursors,
     pub(crate) forwarded_scans: ForwardedScans,
-    pub(crate) watch_notices: WatchNotices,
+    pub(crate) lost_watches: LostWatches,
     pub(crate) departures: Departures,
     /// The partitions between [`Notification::Promoted`] and [`Notification::Demoted`].
     pub(crate) promoted_partitions: BTreeSet<PartitionId>,
@@ -137,7 +137,7 @@ impl Server {
             hot_keys: HotKeySampler::new(random.fork_stream()),
             forwarded_scans: ForwardedScans::new(random.fork_stream()),
             scan_cursors: ScanCursors::new(random.fork_stream()),
-            watch_notices: WatchNotices::new(random.fork_stream()),
+            lost_watches: LostWatches::new(random.fork_stream()),
             slow_log: SlowLog::default(),
             monitor: Monitor::default(),
             scripts: ScriptEngine::default(),
@@ -297,6 +297,7 @@ impl Server {
                     self.first_promoted_at = self.now;
                 }
                 self.promoted_partitions.insert(partition);
+                self.lost_watches.handle_promotion(partition, self.now);
                 self.monitor.reconfigurations.record_promotion(partition, self.now);
                 self.waiting.wake_partition(partition);
             }
@@ -321,6 +322,7 @@ impl Server {
                 self.departures.partitions.insert(partition);
                 self.store.demote_partition(partition);
                 self.promoted_partitions.remove(&partition);
+                self.lost_watches.handle_demotion(partition);
                 self.orphan_uncommitted_replies(host, partition);
                 self.waiting.wake_whole_queue(Wait::LongQueue(partition));
                 self.waiting.wake_whole_queue(Wait::Clocks);
@@ -497,7 +499,6 @@ impl Node for Server {
                     self.process_notifications(host);
                     self.handle_scan_frame(host, body)
                 }
-                Ok((FrameKind::WatchNotice, body)) => self.handle_watch_frame(host, body),
                 Ok((FrameKind::Health, body)) => {
                     self.topology.record_health(body, self.replicator.get_cluster(), self.now)
                 }
@@ -547,7 +548,7 @@ impl Node for Server {
         let has_late_notifications = self.process_notifications(host);
         self.start_long_requests();
         let departure_deadline = self.announce_departures();
-        self.update_watch_notices(host);
+        let watch_deadline = self.update_lost_watches(host);
         self.flush_clients(host);
         // No output of this turn waits for its loads and its eviction.
         let store_deadline = self.store.finish_turn(host, self.replicator.get_wall_time(self.now));
@@ -574,7 +575,7 @@ impl Node for Server {
             .min(store_deadline)
             .min(phase_deadline)
             .min(export_deadline)
-            .min(self.watch_notices.get_deadline())
+            .min(watch_deadline)
             .min(client_deadline);
         let deadline = if has_more_work { self.now } else { deadline };
         let deadline = self.arrival_clock.finish_turn(started_at + turn_duration, deadline);

@@ -159,7 +159,7 @@ impl<Stream: AsyncRead + AsyncWrite + Unpin> Connection<Stream> {
             self.update_resend_risk();
             // A library that has not received the reply repeats its transaction without the watch.
             if self.session.has_finished_watch() && !self.socket.tcp_state.has_input_ended()? {
-                self.session.watch_guard.withdraw_watch();
+                self.session.watches.end_watch();
             }
             if let Stop::Exclusive(request) = stop {
                 // Boxing the rare path keeps the future of an idle connection small.

@@ -34,18 +34,7 @@ impl<'a> Keyspace<'a> {
         if client.get_partition_count().is_none() {
             Self { client, partition_count: 1 }.call_partition(PartitionId::FIRST, &[b"DBSIZE"]).await?;
         }
-        Ok(Self::try_open(client).ok_or(UNEXPECTED_REPLY)?)
-    }
-
-    /// Returns `None` if `client` does not know the partition count yet.
-    pub(super) fn try_open(client: &'a Client) -> Option<Self> {
-        Some(Self { client, partition_count: client.get_partition_count()? })
-    }
-
-    /// Returns the partition of `slot`, and all its slots.
-    pub(super) fn locate_slot(&self, slot: Slot) -> (PartitionId, std::ops::Range<Slot>) {
-        let partition = get_partition(slot, self.partition_count);
-        (partition, get_slot_range(partition, self.partition_count))
+        Ok(Self { client, partition_count: client.get_partition_count().ok_or(UNEXPECTED_REPLY)? })
     }
 
     /// Returns the number of calls of `command`, if it calls all partitions at once.
@@ -96,21 +85,6 @@ impl<'a> Keyspace<'a> {
     pub fn fetch_commit_version(&self, slot: Slot) -> impl Future<Output = CommandResult<Version>> + use<> {
         let call = self.call_partition(get_partition(slot, self.partition_count), &[b"VERSION"]);
         async { Ok(Version(call.await?.as_integer().ok_or(UNEXPECTED_REPLY)? as u64)) }
-    }
-
-    /// Starts `RKV.PARTITION N WATCHES` for the partition of `slot`. The reply is null if the server is too old for that command.
-    pub(super) fn call_watches(
-        &self,
-        slot: Slot,
-        arguments: &[&[u8]],
-    ) -> impl Future<Output = CommandResult<Reply<'static>>> + use<> {
-        let call = self.call_partition(self.locate_slot(slot).0, &[&[&b"WATCHES"[..]], arguments].concat());
-        async {
-            match call.await {
-                Err(error) if error.as_ref().starts_with(b"ERR unknown command") => Ok(Reply::Null),
-                result => result,
-            }
-        }
     }
 
     fn call_partition(

@@ -19,7 +19,6 @@ mod key_counts;
 mod keyspace;
 mod local;
 mod local_peer;
-mod lost_watches;
 mod metrics;
 mod multi_key;
 mod requests;
@@ -27,6 +26,7 @@ mod scripts;
 mod session;
 mod socket;
 mod tcp_state;
+mod watches;
 
 use std::net::SocketAddr;
 use std::num::NonZeroUsize;

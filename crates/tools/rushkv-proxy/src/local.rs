@@ -18,7 +18,7 @@ impl Session {
             [_, user, password] => (user, password),
             _ => return Err(SYNTAX_ERROR.into()),
         };
-        self.set_client(user, self.backends.authenticate_user(user, password).await?);
+        self.set_client(self.backends.authenticate_user(user, password).await?);
         self.create_writer().write_ok();
         Ok(())
     }
@@ -35,7 +35,7 @@ impl Session {
         while let [option, values @ ..] = options {
             options = match (&option.to_ascii_lowercase()[..], values) {
                 (b"auth", [user, password, rest @ ..]) => {
-                    client = Some((user, self.backends.authenticate_user(user, password).await?));
+                    client = Some(self.backends.authenticate_user(user, password).await?);
                     rest
                 }
                 (b"setname", [value, rest @ ..]) => {
@@ -51,8 +51,8 @@ impl Session {
             );
         }
         name.map(|name| self.set_name(name)).transpose()?;
-        if let Some((user, client)) = client {
-            self.set_client(user, client);
+        if let Some(client) = client {
+            self.set_client(client);
         }
         self.protocol = protocol;
         let id = self.id;
@@ -68,10 +68,6 @@ impl Session {
         match (command.spec.name, &subcommand[..], command.arguments) {
             ("client", b"id", [_, _]) => writer.write_unsigned(id),
             ("client", b"getname", [_, _]) => writer.write_optional_bulk((!name.is_empty()).then_some(&name)),
-            ("client", b"setinfo", [_, _, attribute, name]) if attribute.eq_ignore_ascii_case(b"lib-name") => {
-                writer.write_ok();
-                self.watch_guard.set_library_name(name);
-            }
             ("client", b"setinfo", [_, _, _, _]) => writer.write_ok(),
             ("client", b"setname", [_, _, name]) => {
                 self.set_name(name)?;
@@ -95,8 +91,7 @@ impl Session {
         Ok(())
     }
 
-    fn set_client(&mut self, user: &[u8], client: Client) {
-        self.watch_guard.fingerprint.set_user_name(user);
+    fn set_client(&mut self, client: Client) {
         self.backends.record_login(self.id, client.clone());
         self.client = Some(client);
     }
@@ -107,7 +102,6 @@ impl Session {
             return Err("ERR Client names cannot contain spaces, newlines or special characters.".into());
         }
         self.name = name.to_vec();
-        self.watch_guard.fingerprint.set_client_name(name);
         Ok(())
     }
 }

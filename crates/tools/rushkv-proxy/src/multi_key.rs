@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use rushkv_client::{CallError, Client, Request};
-use rushkv_commands::{Command, CommandError, MAX_REPLY_BYTES, execute_queued_command};
+use rushkv_commands::{Command, CommandError, MAX_REPLY_BYTES, SessionAnnotation, execute_queued_command};
 use rushkv_resp::limits::{MAX_REQUEST_BYTES, check_limit};
 use rushkv_resp::native::Watches;
 use rushkv_resp::{Protocol, ReplyFramer, ReplyWriter, encode_request, parse_integer};
@@ -16,6 +16,8 @@ use super::{CommandResult, UNEXPECTED_REPLY, convert_call_error};
 
 /// The memory that is charged for the bookkeeping of one command.
 const PLAN_BYTES: usize = 16;
+/// The same for a watched key.
+const WATCH_BYTES: usize = 40;
 
 /// The commands of one slot.
 #[derive(Default)]
@@ -55,6 +57,8 @@ pub struct SplitRequest {
     groups: BTreeMap<Slot, Group>,
     plans: Vec<Plan>,
     has_time: bool,
+    /// Whether the only group starts with a [`SessionAnnotation`], which its `command_count` omits.
+    is_annotated: bool,
     size: usize,
 }
 
@@ -90,10 +94,12 @@ impl SplitRequest {
         partition_version: Version,
     ) -> CommandResult {
         // The read makes the call name its slot, and check the watches, even if no command follows.
-        self.append_command(slot, &[b"RKV.VERSION", key], false, false)?;
+        if self.watches.is_empty() || !self.groups.contains_key(&slot) {
+            self.append_command(slot, &[b"RKV.VERSION", key], false, false)?;
+        }
         Watches::append_watch(&mut self.watches, key, version);
         self.watch_version.get_or_insert(partition_version);
-        self.charge_bytes(key.len())
+        self.charge_bytes(key.len() + WATCH_BYTES)
     }
 
     /// Adds an executable command. Unless `may_span_slots`, all keys of the request must be in one slot.
@@ -184,6 +190,19 @@ impl SplitRequest {
         check_limit("transaction", self.size + size, MAX_REQUEST_BYTES)?;
         self.size += size;
         Ok(())
+    }
+
+    /// Names the session of a write transaction. One that spans slots cannot have had a watch. No command may be added afterwards.
+    pub fn add_annotation(&mut self, annotation: SessionAnnotation) {
+        let group_count = self.groups.len();
+        if let Some(group) =
+            self.groups.values_mut().next().filter(|group| group.is_write && group_count == 1)
+        {
+            let mut command = Vec::new();
+            annotation.encode_command(&mut command);
+            group.commands.splice(..0, command);
+            self.is_annotated = true;
+        }
     }
 
     /// Appends `TIME` to the first group, if a command needs it. No command may be added afterwards.
@@ -325,7 +344,8 @@ impl MergePlan {
     fn write_replies(&self, part_replies: &[Vec<u8>], writer: &mut ReplyWriter<'_>) -> CommandResult {
         let mut replies = BTreeMap::new();
         for ((&slot, group), reply) in self.request.groups.iter().zip(part_replies) {
-            let elements = split_array(reply).filter(|elements| elements.len() == group.command_count);
+            let elements = split_array(reply, self.request.is_annotated.into())
+                .filter(|elements| elements.len() == group.command_count);
             replies.insert(slot, elements.ok_or(UNEXPECTED_REPLY)?);
         }
         if self.is_transaction {
@@ -375,12 +395,13 @@ fn write_merged_reply<'a>(
     }
 }
 
-/// Returns the encoded elements of the encoded array `reply`.
-fn split_array(reply: &[u8]) -> Option<Vec<&[u8]>> {
+/// Returns the encoded elements of the encoded array `reply`, from the one at `first_index` on.
+fn split_array(reply: &[u8], first_index: usize) -> Option<Vec<&[u8]>> {
     let header_bytes = reply.strip_prefix(b"*")?.iter().position(|&byte| byte == b'\n')? + 2;
     let (mut rest, mut elements) = (&reply[header_bytes..], Vec::new());
     while !rest.is_empty() {
         elements.push(rest.split_off(..ReplyFramer::default().find_reply_length(rest).ok()??)?);
     }
+    elements.drain(..first_index.min(elements.len()));
     Some(elements)
 }

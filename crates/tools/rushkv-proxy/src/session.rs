@@ -9,21 +9,20 @@ use std::rc::Rc;
 use rushkv_client::{Client, ReplyAllowance, Request};
 use rushkv_commands::{Command, CommandError, resolve_command};
 use rushkv_resp::{
-    Arguments, HTTP_ERROR, Protocol, ReplyWriter, append_arguments, encode_request, is_http_line,
-    split_arguments,
+    Arguments, HTTP_ERROR, Protocol, ReplyWriter, append_arguments, is_http_line, split_arguments,
 };
-use rushkv_types::{Slot, Version, compute_slot};
+use rushkv_types::{Slot, compute_slot};
 
 use super::backends::Backends;
 use super::blocking::{BlockedCommand, BlockingPhase, INPUT_ENDED_ERROR, InputState};
 use super::key_counts::{WINDOW_KEY_COUNT, execute_long_count, is_long_count};
 use super::keyspace::Keyspace;
-use super::lost_watches::WatchGuard;
 use super::metrics::ThreadMetrics;
 use super::multi_key::SplitRequest;
 use super::requests::Requests;
 use super::scripts::expand_script;
-use super::{CommandResult, UNEXPECTED_REPLY, convert_call_error, fetch_reply, write_constant_reply};
+use super::watches::WatchSession;
+use super::{CommandResult, convert_call_error, write_constant_reply};
 
 /// What [`Session::dispatch_request`] has done.
 pub enum Dispatch {
@@ -48,7 +47,7 @@ pub struct Session {
     pub(super) backends: Rc<Backends>,
     /// `None` until the connection is authenticated.
     pub(super) client: Option<Client>,
-    pub(super) watch_guard: WatchGuard,
+    pub(super) watches: WatchSession,
     allows_non_atomic: bool,
     /// The reply to the current request, if the proxy composes it.
     reply: Vec<u8>,
@@ -78,7 +77,7 @@ impl Session {
             protocol: Protocol::Resp2,
             client: backends.get_default_client(),
             backends,
-            watch_guard: WatchGuard::default(),
+            watches: WatchSession::default(),
             allows_non_atomic,
             reply: Vec::new(),
             transaction: SplitRequest::default(),
@@ -92,21 +91,9 @@ impl Session {
         self.client.is_some()
     }
 
-    /// Returns whether a command of the client has ended its registered watch.
+    /// Returns whether a command of the client has ended its recorded watch.
     pub fn has_finished_watch(&self) -> bool {
-        self.watch_guard.is_registered() && !self.transaction.has_watches()
-    }
-
-    /// Returns whether the transaction must wait for [`WatchGuard::check_slots`].
-    fn needs_watch_check(&self) -> bool {
-        let Some(client) = &self.client else { return false };
-        self.watch_guard.is_active()
-            && self.transaction.is_write()
-            && self
-                .transaction
-                .list_slots()
-                .into_iter()
-                .any(|slot| self.watch_guard.needs_check(client, slot))
+        self.watches.has_open_watch() && !self.transaction.has_watches()
     }
 
     pub fn get_transaction_bytes(&self) -> usize {
@@ -226,11 +213,7 @@ impl Session {
         }
         match command.spec.name {
             "reset" => true,
-            "exec" => {
-                self.is_queueing
-                    && !self.is_aborted
-                    && (self.transaction.is_exclusive() || self.needs_watch_check())
-            }
+            "exec" => self.is_queueing && !self.is_aborted && self.transaction.is_exclusive(),
             "auth" | "hello" => !self.is_queueing,
             "watch" | "scan" | "keys" | "randomkey" | "dbsize" | "rkv.dbsize" | "flushall" | "flushdb" => {
                 !self.is_queueing && self.is_authenticated()
@@ -249,7 +232,7 @@ impl Session {
         }
         match command.spec.name {
             "quit" => {
-                self.watch_guard.withdraw_watch();
+                self.watches.end_watch();
                 self.is_closing = true;
             }
             _ if !self.is_authenticated() => return Err("NOAUTH Authentication required.".into()),
@@ -280,14 +263,17 @@ impl Session {
     fn continue_transaction(&mut self, command: Command<'_>) -> CommandResult {
         match command.spec.name {
             name @ ("exec" | "discard") => {
-                let (transaction, is_aborted) = (std::mem::take(&mut self.transaction), self.is_aborted);
+                let (mut transaction, is_aborted) = (std::mem::take(&mut self.transaction), self.is_aborted);
                 (self.is_queueing, self.is_aborted) = (false, false);
                 match (name, is_aborted) {
                     ("discard", _) => self.create_writer().write_ok(),
                     (_, true) => {
                         return Err("EXECABORT Transaction discarded because of previous errors.".into());
                     }
-                    (_, false) => self.requests.push_split_request(transaction, command.spec, self.protocol),
+                    (_, false) => {
+                        transaction.add_annotation(self.watches.create_annotation());
+                        self.requests.push_split_request(transaction, command.spec, self.protocol)
+                    }
                 }
             }
             _ if !command.spec.is_executable() => {
@@ -305,7 +291,6 @@ impl Session {
 
     /// Executes a request for which [`Self::dispatch_request`] has returned [`Dispatch::Exclusive`], and returns its
     /// reply, which starts at `reply_offset`. A command that blocks sets `phase`, and ends when `input_state` changes.
-    /// The reply is empty if the request has joined the pipeline after its check for lost watches.
     pub async fn execute_exclusive_request(
         &mut self,
         frame: &[u8],
@@ -318,8 +303,7 @@ impl Session {
         let metrics = self.requests.metrics.clone();
         let is_write = command.is_write() || (command.spec.name == "exec" && self.transaction.is_write());
         self.requests.has_new_write |= is_write || matches!(command.spec.name, "flushall" | "flushdb");
-        let joins_pipeline = command.spec.name == "exec" && !self.transaction.is_exclusive();
-        let timing = if joins_pipeline { None } else { metrics.begin_request(command.spec, is_write) };
+        let timing = metrics.begin_request(command.spec, is_write);
         metrics.finish_pass();
         let slots = self.list_slots(command);
         let result = self.execute_exclusive_command(command, frame, input_state, phase).await;
@@ -346,7 +330,7 @@ impl Session {
             ("reset", _) => {
                 let (refuses_writes, failed_slots) =
                     (self.refuses_writes, std::mem::take(&mut self.requests.failed_slots));
-                let watch_guard = std::mem::take(&mut self.watch_guard);
+                let watches = std::mem::take(&mut self.watches);
                 let advertised_address = std::mem::take(&mut self.advertised_address);
                 *self = Self::new(
                     self.id,
@@ -356,21 +340,19 @@ impl Session {
                 );
                 self.advertised_address = advertised_address;
                 (self.refuses_writes, self.requests.failed_slots) = (refuses_writes, failed_slots);
-                self.watch_guard = watch_guard;
-                self.watch_guard.fingerprint = self.watch_guard.fingerprint.extract_library();
+                self.watches = watches;
                 self.create_writer().write_simple("RESET");
             }
             ("auth", _) => self.execute_auth(command.arguments).await?,
             ("hello", _) => self.execute_hello(command.arguments).await?,
             (name, None) => unreachable!("'{name}' is exclusive only after authentication"),
             ("watch", Some(client)) => self.watch_keys(&client, command).await?,
-            ("exec", Some(client)) if !self.transaction.is_exclusive() => {
+            ("exec", Some(client)) => {
                 self.is_queueing = false;
-                let transaction = std::mem::take(&mut self.transaction);
-                self.watch_guard.check_slots(&client, transaction.list_slots()).await?;
-                self.requests.push_split_request(transaction, command.spec, self.protocol);
+                let mut transaction = std::mem::take(&mut self.transaction);
+                transaction.add_annotation(self.watches.create_annotation());
+                self.reply = transaction.execute_exclusive(&client, self.protocol).await;
             }
-            ("exec", Some(client)) => self.execute_exclusive_transaction(&client).await?,
             (_, Some(client)) if command.get_blocking_condition().is_some() => {
                 let mut blocked = BlockedCommand {
                     client: &client,
@@ -409,39 +391,19 @@ impl Session {
         Ok(())
     }
 
-    /// Executes the queued transaction, or replies with null if it may have lost an earlier watch.
-    async fn execute_exclusive_transaction(&mut self, client: &Client) -> CommandResult {
-        self.is_queueing = false;
-        let (transaction, guard) = (std::mem::take(&mut self.transaction), &mut self.watch_guard);
-        if guard.is_active()
-            && transaction.is_write()
-            && guard.take_lost_slot(client, transaction.list_slots(), true).await?.is_some()
-        {
-            self.create_writer().write_null_array();
-        } else {
-            self.reply = transaction.execute_exclusive(client, self.protocol).await;
-        }
-        Ok(())
-    }
-
     /// Records the current versions of the keys and of their partition. `EXEC` then requires the same versions of the
     /// keys, and that no absent key has been deleted since.
     async fn watch_keys(&mut self, client: &Client, command: Command<'_>) -> CommandResult {
         let (slot, keys) = (command.compute_slot()?.expect("WATCH has a key"), command.get_keys());
         let partition_version = Keyspace::open(client).await?.fetch_commit_version(slot);
-        let mut commands = Vec::new();
-        keys.iter().for_each(|key| encode_request(&mut commands, &[b"RKV.VERSION", *key, b"WATCH"]));
-        let request = Request { slot, is_transaction: true, commands: &commands, ..Request::default() };
-        let reply = fetch_reply(client, request);
         if !self.transaction.has_watches() {
-            self.watch_guard.register_watch(client, slot).await?;
+            self.watches.begin_watch(client, keys[0]);
+        } else if !self.transaction.list_slots().contains(&slot) {
+            return Err(CommandError::CROSS_SLOT);
         }
-        let reply = reply.await?;
-        let versions =
-            reply.as_array().filter(|versions| versions.len() == keys.len()).ok_or(UNEXPECTED_REPLY)?;
+        let versions = self.watches.fetch_versions(client, slot, &keys).await?;
         let partition_version = partition_version.await?;
         for (key, version) in keys.iter().zip(versions) {
-            let version = Version(version.as_integer().ok_or(UNEXPECTED_REPLY)? as u64);
             self.transaction.add_watch(slot, key, version, partition_version)?;
         }
         self.create_writer().write_ok();

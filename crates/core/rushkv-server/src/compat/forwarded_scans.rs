@@ -124,6 +124,19 @@ fn create_task_origin(connection: ConnectionId) -> Origin {
 }
 
 impl Server {
+    /// Sends `frame` to the other members and targets of `partition`.
+    fn send_frame_to_members(&self, host: &mut dyn Host, partition: PartitionId, frame: &[u8]) {
+        let map = self.replicator.get_map();
+        let Some(configuration) = map.find_configuration(partition) else { return };
+        let mut stores: std::collections::BTreeSet<_> =
+            configuration.iter_members().map(|member| member.store).collect();
+        stores.extend(&configuration.targets);
+        stores.remove(&self.replicator.get_member().store);
+        for record in stores.iter().filter_map(|store| map.stores.get(store)) {
+            host.send_frame(&record.info.peer_address, FrameLane::Control, frame);
+        }
+    }
+
     /// Asks the primary of `partition` for the page at `position`, and passes the reply to the task of `connection`.
     pub(crate) fn request_page(
         &mut self,

@@ -10,6 +10,7 @@ use rushkv_types::driver::Host;
 use rushkv_types::{Duration, PartitionId};
 
 use crate::Server;
+use crate::compat::lost_watches::is_session_request;
 use crate::executor::execution::Submission;
 use crate::executor::request::{Destination, Operation, Origin, Request, WatchRole};
 use crate::executor::waiting::Wait;
@@ -67,7 +68,10 @@ impl Server {
         {
             return Continue(());
         }
-        let has_condition = sees_pending || header.envelope.is_some() || !request.watches.is_empty();
+        let has_condition = sees_pending
+            || header.envelope.is_some()
+            || !request.watches.is_empty()
+            || is_session_request(request);
         let result = match is_plain_read(header.operation, has_condition, request.commands) {
             true => self.read_backup_cache(host, request),
             false => Err(DeclineReason::NeedsPrimary),

@@ -1,9 +1,9 @@
 //! The execution of a request in its partition: the route, the store, the lease and the log.
 
-use std::ops::ControlFlow::{self, Break};
+use std::ops::ControlFlow::Break;
 
 use rushkv_commands::{
-    BlockingMode, Command, MAX_REPLY_BYTES, RequestBody, RequestOptions, Watch, execute_keyless_command,
+    BlockingMode, Command, MAX_REPLY_BYTES, RequestBody, RequestOptions, execute_keyless_command,
     is_transaction_delimiter,
 };
 use rushkv_replication::{Route, SizeClass};
@@ -16,6 +16,7 @@ use rushkv_types::{EntryId, PartitionId, Slot, Version, compute_slot, get_partit
 
 use crate::Server;
 use crate::compat::late_writes::LateTimes;
+use crate::compat::lost_watches::WatchVerdict;
 use crate::executor::commits::Dependency;
 use crate::executor::request::{Operation, Origin, Request, RequestHeader, merge_slots};
 use crate::executor::waiting::Wait;
@@ -243,7 +244,7 @@ impl Server {
             Route::Serve if self.refuse_new_data(host, request) => return None,
             Route::Serve if !self.confirm_ttl_origin(request) => return Some(Wait::Route(*partition)),
             Route::Serve if let wait @ Some(_) = self.confirm_write_age(host, header) => return wait,
-            Route::Serve if let Break(wait) = self.admit_transaction(host, request) => return wait,
+            Route::Serve if let Break(wait) = self.admit_watch(host, header) => return wait,
             Route::Serve => {}
             Route::Hold => return Some(Wait::Route(*partition)),
             Route::AwaitConfirmation => return Some(Wait::Confirmation(*partition)),
@@ -283,15 +284,16 @@ impl Server {
         let mut reply = std::mem::take(&mut self.reply_buffer);
         let uncommitted_count = self.uncommitted.get_reply_count();
         let wait = match header.operation {
-            Operation::Command | Operation::Batch(_) => {
-                self.execute_body(host, request, request.get_body(&[]), sees_pending, &mut reply)
-            }
-            Operation::Transaction(partition_version) => {
-                let watches =
-                    Watches::parse_watches(request.watches).expect("the watches have been validated");
-                let watches: Vec<_> =
-                    watches.map(|(key, key_version)| Watch { key, key_version, partition_version }).collect();
-                self.execute_body(host, request, request.get_body(&watches), sees_pending, &mut reply)
+            Operation::Command => self.execute_body(
+                host,
+                request,
+                request.get_body(&[]),
+                sees_pending,
+                WatchVerdict::default(),
+                &mut reply,
+            ),
+            Operation::Transaction(_) | Operation::Batch(_) => {
+                self.execute_transactions(host, request, sees_pending, &mut reply)
             }
             Operation::CountKeys => self.count_keys(host, header, &mut reply),
             Operation::Clear => self.clear_partition(host, request, &mut reply),
@@ -316,15 +318,6 @@ impl Server {
         wait
     }
 
-    /// Applies the rules for watches. Returns the reason to wait, or `None` after a refusal.
-    #[inline]
-    fn admit_transaction(&mut self, host: &mut dyn Host, request: &Request<'_>) -> ControlFlow<Option<Wait>> {
-        match request.is_write() {
-            true => self.check_lost_watch(host, request),
-            false => self.admit_watch(host, &request.header),
-        }
-    }
-
     /// Returns whether `request` neither starts a TTL nor reports one while clocks disagree, or else whether the backups
     /// have confirmed the time since its arrival.
     #[inline]
@@ -344,12 +337,13 @@ impl Server {
     }
 
     #[inline]
-    fn execute_body(
+    pub(crate) fn execute_body(
         &mut self,
         host: &mut dyn Host,
         original @ Request { header, .. }: &Request<'_>,
         body: RequestBody<'_>,
         sees_pending: bool,
+        verdict: WatchVerdict,
         reply: &mut Vec<u8>,
     ) -> Option<Wait> {
         let partition = header.partition;
@@ -393,7 +387,7 @@ impl Server {
                     scripts,
                     buffer: original.buffer,
                     full_disk_error: full_disk_error.as_deref(),
-                    has_lost_watch: false,
+                    has_lost_watch: verdict.has_lost_watch,
                 },
                 ..request
             };
@@ -424,7 +418,7 @@ impl Server {
         if !is_confirmed {
             return Some(Wait::Confirmation(partition));
         }
-        self.deliver_read(host, original, commit_dependency, reply)
+        self.deliver_read(host, original, commit_dependency.max(verdict.record_version), reply)
     }
 
     /// Returns the reason to wait for a request whose execution gave no reply. Unless it may block, its result depends on
@@ -507,7 +501,7 @@ impl Server {
 
     /// Returns the version of the next write to a served partition, or `None` under backpressure.
     #[inline]
-    fn get_next_version(&mut self, partition: PartitionId) -> Option<Version> {
+    pub(crate) fn get_next_version(&mut self, partition: PartitionId) -> Option<Version> {
         if self.store.is_write_throttled() {
             self.replicator.request_checkpoint();
             return None;

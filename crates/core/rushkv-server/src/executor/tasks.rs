@@ -460,16 +460,6 @@ impl Server {
             );
             return Ok(());
         }
-        if let [_, _, name, arguments @ ..] = arguments
-            && name.eq_ignore_ascii_case(b"watches")
-        {
-            self.check_role(
-                self.get_identity(origin.connection),
-                crate::UserRole::ReadOnly,
-                "rkv.partition",
-            )?;
-            return self.execute_watches_command(host, origin, partition, arguments);
-        }
         let command = resolve_command(&arguments[2..])?;
         self.check_command(self.get_identity(origin.connection), command)?;
         let operation = match command.spec.name {

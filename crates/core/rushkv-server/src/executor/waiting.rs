@@ -65,6 +65,8 @@ pub(crate) enum Wait {
     Clocks,
     /// The write's client has ended its input, and the manager's clock may show that the write is late.
     ManagerClock,
+    /// Another connection has an open watch, or the request yields between two steps. See [`crate::compat::lost_watches`].
+    Watches,
 }
 
 impl Wait {
@@ -86,6 +88,7 @@ impl Wait {
             Self::Output(_)
             | Self::Input(_)
             | Self::ManagerClock
+            | Self::Watches
             | Self::Predecessor
             | Self::Precedence(_) => "was not reached before the timeout",
         }

@@ -2,7 +2,7 @@
 
 use rushkv_resp::limits::{MAX_REQUEST_BYTES, MAX_UNAUTHENTICATED_BYTES, MAX_VALUE_BYTES};
 use rushkv_resp::{Protocol, RequestParser};
-use rushkv_types::{ClientFingerprint, Instant};
+use rushkv_types::Instant;
 
 use crate::compat::abandoned_pops::PopState;
 use crate::compat::input_ages::InputAges;
@@ -75,8 +75,6 @@ pub(crate) struct ClientDescription {
     pub name: String,
     pub library_name: String,
     pub library_version: String,
-    /// The fingerprint of the first `library_name`.
-    pub library_fingerprint: ClientFingerprint,
     pub connected_at: Instant,
     /// The estimated arrival of the latest input, and the time at which it was read.
     pub last_input_at: Instant,
@@ -107,6 +105,8 @@ pub(crate) struct Connection {
     pub identity: Identity,
     pub barrier: Barrier,
     pub transaction: Option<Box<Transaction>>,
+    /// The number of transactions that have sent WATCH.
+    pub watch_count: u64,
     pub task: Option<Box<Task>>,
     /// The number and the size of the requests that have been parsed and wait to be executed.
     pub parked_count: usize,

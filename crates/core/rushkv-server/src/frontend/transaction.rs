@@ -5,11 +5,11 @@
 
 use std::ops::ControlFlow::{self, Break, Continue};
 
-use rushkv_commands::Command;
+use rushkv_commands::{Command, WATCH_CHUNK_KEY_COUNT, encode_version_reads};
 use rushkv_replication::TransactionToken;
 use rushkv_resp::limits::{MAX_REQUEST_BYTES, check_limit};
 use rushkv_resp::native::Watches;
-use rushkv_resp::{Reply, ReplyWriter, encode_request};
+use rushkv_resp::{Reply, ReplyWriter};
 use rushkv_types::driver::{ConnectionId, Host};
 use rushkv_types::{Duration, PartitionId, Version, compute_slot, get_partition};
 
@@ -24,13 +24,28 @@ use crate::frontend::local::{CommandResult, Invocation};
 /// server closes its connection, and continues the transaction on another one.
 const MAP_PROPAGATION_DELAY: Duration = Duration::from_millis(100);
 
+/// The size that a watched key is charged toward the limit of a request, besides its bytes.
+const WATCH_OVERHEAD_BYTES: usize = 40;
+
+/// A WATCH in progress. It reads the versions of [`WATCH_CHUNK_KEY_COUNT`] keys per turn, so that no turn is long.
+#[derive(Default)]
+struct PendingWatch {
+    /// The keys, in the encoding of [`Watches`].
+    keys: Vec<u8>,
+    /// The length of the prefix of `keys` whose versions have been read.
+    offset: usize,
+    /// Whether the request for the next keys must wait for another turn.
+    must_yield: bool,
+}
+
 /// The watches and the queued commands of one connection.
 #[derive(Default)]
 pub(crate) struct Transaction {
     /// The encoding of [`Watches`].
     watches: Vec<u8>,
-    /// The keys whose versions a WATCH is reading.
-    pending_keys: Vec<Vec<u8>>,
+    /// The size of the watches, as charged toward the limit of a request.
+    charged_bytes: usize,
+    pending_watch: PendingWatch,
     /// The partition's committed version at the first WATCH.
     partition_version: Option<Version>,
     /// The partition of the first WATCH, until a command for it has been refused.
@@ -55,20 +70,25 @@ impl Transaction {
 
     pub(crate) fn get_memory_bytes(&self) -> usize {
         self.watches.capacity()
-            + self.pending_keys.iter().map(|key| size_of_val(key) + key.len()).sum::<usize>()
+            + self.pending_watch.keys.capacity()
             + self.frames.as_ref().map_or(0, Vec::capacity)
     }
 
-    /// Adds a watch for each of `keys`, at the version in the corresponding element of `versions`.
-    fn add_watches(&mut self, keys: &[Vec<u8>], versions: &[Reply<'_>]) {
-        for (key, version) in keys.iter().zip(versions) {
+    /// Adds a watch for the next pending key at each of `versions`.
+    fn add_watches(&mut self, versions: &[Reply<'_>]) {
+        let start_bytes = self.watches.len();
+        for ((key, _), version) in self.pending_watch.get_next_keys().zip(versions) {
             // A reply that is no version makes the watch fail at EXEC.
-            Watches::append_watch(
-                &mut self.watches,
-                key,
-                version.as_integer().map_or(Version::MAX, |v| Version(v as u64)),
-            );
+            let version = version.as_integer().map_or(Version::MAX, |version| Version(version as u64));
+            Watches::append_watch(&mut self.watches, key, version);
         }
+        self.pending_watch.offset += self.watches.len() - start_bytes;
+    }
+}
+
+impl PendingWatch {
+    fn get_next_keys(&self) -> impl Iterator<Item = (&[u8], Version)> {
+        Watches::from_valid_bytes(&self.keys[self.offset..]).take(WATCH_CHUNK_KEY_COUNT)
     }
 }
 
@@ -104,9 +124,33 @@ impl Server {
         reply_bytes: &[u8],
     ) {
         let transaction = self.get_transaction(origin.connection);
-        let keys = std::mem::take(&mut transaction.pending_keys);
-        transaction.add_watches(&keys, versions.unwrap_or_default());
+        transaction.add_watches(versions.unwrap_or_default());
+        let pending_watch = &mut transaction.pending_watch;
+        if versions.is_some() && pending_watch.offset < pending_watch.keys.len() {
+            pending_watch.must_yield = true;
+            let origin = self.store_task(origin, TaskKind::Watch);
+            return self.read_watch_versions(host, origin);
+        }
+        let added_bytes = std::mem::take(pending_watch).offset;
+        if versions.is_none() {
+            transaction.watches.truncate(transaction.watches.len() - added_bytes);
+        }
         self.send_reply(host, origin, Version::NONE, versions.map_or(reply_bytes, |_| b"+OK\r\n"));
+    }
+
+    /// Submits the request for the next keys of the WATCH whose task is `origin`.
+    fn read_watch_versions(&mut self, host: &mut dyn Host, origin: Origin) {
+        let (pending_watch, mut frames) =
+            (&self.get_transaction(origin.connection).pending_watch, Vec::new());
+        let slot = pending_watch.get_next_keys().next().map(|(key, _)| compute_slot(key));
+        encode_version_reads(&mut frames, pending_watch.get_next_keys().map(|(key, _)| key));
+        let submit = |commands: &[Command<'_>]| {
+            let submission = Submission::new(origin, Operation::Transaction(Version::MAX), &frames, commands);
+            self.submit_commands(host, slot, submission)
+        };
+        if let Err(error) = visit_commands(&frames, submit).flatten() {
+            self.send_error(host, origin, error);
+        }
     }
 
     /// Returns the value of [`Origin::watch_role`] for a new request in `partition`.
@@ -150,6 +194,9 @@ impl Server {
         }
         let token = self.replicator.begin_transaction(partition).filter(|_| self.now >= listed_at);
         let transaction = self.get_transaction(origin.connection);
+        if std::mem::take(&mut transaction.pending_watch.must_yield) {
+            return Break(Some(self.lost_watches.yield_turn()));
+        }
         if transaction.watches.is_empty() {
             transaction.token = token;
         }
@@ -228,7 +275,7 @@ pub(crate) fn run_exec(server: &mut Server, call: &mut Invocation<'_>) -> Comman
         return Err("EXECABORT Transaction discarded because of previous errors.".into());
     }
     let frames = transaction.frames.as_deref().unwrap_or_default();
-    let watches = Watches::parse_watches(&transaction.watches).expect("the server encoded the watches");
+    let watches = Watches::from_valid_bytes(&transaction.watches);
     visit_commands(frames, |commands| {
         let slot = server.validate_commands(call.caller.identity, watches, commands)?;
         let operation = Operation::Transaction(transaction.partition_version.unwrap_or(Version::MAX));
@@ -241,23 +288,24 @@ pub(crate) fn run_exec(server: &mut Server, call: &mut Invocation<'_>) -> Comman
 
 pub(crate) fn run_watch(server: &mut Server, call: &mut Invocation<'_>) -> CommandResult {
     let keys = &call.arguments[1..];
-    let mut frames = Vec::new();
-    keys.iter().for_each(|key| encode_request(&mut frames, &[b"RKV.VERSION", *key, b"WATCH"]));
-    let slot = compute_slot(keys[0]);
-    let partition = get_partition(slot, server.get_partition_count()?);
+    let partition = get_partition(compute_slot(keys[0]), server.get_partition_count()?);
     let commit_version =
         server.replicator.inspect_replica(partition).map_or(Version::NONE, |status| status.commit_version);
-    let transaction = server.get_transaction(call.connection);
-    check_limit("watch list", transaction.watches.len() + frames.len(), MAX_REQUEST_BYTES)?;
+    let connection = server.get_caller(call);
+    let transaction = connection.transaction.get_or_insert_default();
     if transaction.watches.is_empty() {
+        connection.watch_count += 1;
+        transaction.charged_bytes = 0;
         transaction.partition_version = Some(commit_version);
         transaction.guarded_partition = Some(partition);
     }
-    transaction.pending_keys = keys.iter().map(|key| key.to_vec()).collect();
-    server.announce_watch(call.host, call.connection, partition, slot);
-    visit_commands(&frames, |commands| {
-        let origin = server.begin_task(call.connection, TaskKind::Watch);
-        let submission = Submission::new(origin, Operation::Transaction(Version::MAX), &frames, commands);
-        server.submit_commands(call.host, Some(slot), submission)
-    })?
+    let charged_bytes =
+        transaction.charged_bytes + keys.iter().map(|key| WATCH_OVERHEAD_BYTES + key.len()).sum::<usize>();
+    check_limit("watch list", charged_bytes, MAX_REQUEST_BYTES)?;
+    transaction.charged_bytes = charged_bytes;
+    keys.iter()
+        .for_each(|key| Watches::append_watch(&mut transaction.pending_watch.keys, key, Version::NONE));
+    let origin = server.begin_task(call.connection, TaskKind::Watch);
+    server.read_watch_versions(call.host, origin);
+    Ok(())
 }

@@ -3,6 +3,9 @@
 //! It learns routes only from `MOVED`, and keeps a route until its connection fails. It therefore keeps
 //! reading from a replaced primary for as long as that primary answers, which exposes lease bugs. With
 //! `READONLY`, it stays with a random server for its reads in the same way, which may be an evicted backup.
+//!
+//! Like many libraries, it sends a write transaction without its `WATCH` if it has changed the connection in between. The history still
+//! has the watch, so its check finds a lost update.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
@@ -19,6 +22,8 @@ use crate::report::{Violation, ViolationKind};
 
 /// A `READONLY` client chooses another server after one read in this many.
 const READ_ROUTE_LIFETIME: u64 = 200;
+/// The client reconnects before one watched transaction in this many.
+const RECONNECT_INTERVAL: u64 = 4;
 
 struct PendingRequest {
     operation: usize,
@@ -54,7 +59,9 @@ pub(super) struct StockClient {
     /// The assumed primary of each partition, and then the server for the `READONLY` reads of each.
     routes: Vec<Option<Endpoint>>,
     links: BTreeMap<Endpoint, Link>,
-    /// The transactions of this turn that were not sent, because the connection of their watch has closed.
+    /// The latest connection that the client has left without a close, as if that had been lost.
+    half_open_connection: Option<ConnectionId>,
+    /// The transactions of this turn that were not sent, because they write nothing and have lost their watch.
     unsent_operations: Vec<usize>,
 }
 
@@ -80,6 +87,7 @@ impl StockClient {
             partition_count: partition_count as usize,
             routes,
             links: BTreeMap::new(),
+            half_open_connection: None,
             unsent_operations: Vec::new(),
         }
     }
@@ -92,6 +100,19 @@ impl StockClient {
             ));
         }
         self.routes.iter_mut().filter(|route| **route == Some(server)).for_each(|route| *route = None);
+    }
+
+    /// Returns the server whose connection has `watch`, unless that connection has ended or the client now leaves it.
+    fn choose_watching_server(&mut self, world: &mut World, watch: &str) -> Option<Endpoint> {
+        let (&server, link) = self.links.iter().find(|(_, link)| link.watch.as_deref() == Some(watch))?;
+        if !link.pending.is_empty() || !self.random.draw_chance(1, RECONNECT_INTERVAL) {
+            return Some(server);
+        }
+        let id = self.links.remove(&server)?.id;
+        let closed_connection =
+            if self.random.draw_chance(1, 2) { Some(id) } else { self.half_open_connection.replace(id) };
+        closed_connection.into_iter().for_each(|id| world.close_client_end(id));
+        None
     }
 
     fn read_replies(
@@ -143,15 +164,18 @@ impl Session for StockClient {
             partition + usize::from(self.is_read_only && !request.is_write()) * self.partition_count;
         let watched_key = request.get_connection_watch().map(|(key, _)| key);
         let watch = watched_key.map(|_| request.get_commands()[0].clone());
-        let server = if watch.is_some() && request.is_transaction() {
-            let found = self.links.iter().find(|(_, link)| link.watch == watch);
-            let Some((&server, _)) = found else { return self.unsent_operations.push(operation) };
-            server
-        } else {
+        let watching_server = watch
+            .as_ref()
+            .filter(|_| request.is_transaction())
+            .and_then(|watch| self.choose_watching_server(world, watch));
+        if watch.is_some() && request.is_transaction() && watching_server.is_none() && !request.is_write() {
+            return self.unsent_operations.push(operation);
+        }
+        let server = watching_server.unwrap_or_else(|| {
             *self.routes[route_index].get_or_insert_with(|| {
                 self.servers.start + self.random.draw_below(self.servers.len() as u64) as usize
             })
-        };
+        });
         let open_link = || Link { id: world.open_connection(self.endpoint, server), ..Link::default() };
         let mut preceding_reply_count = usize::from(self.is_read_only && !self.links.contains_key(&server));
         let link = self.links.entry(server).or_insert_with(open_link);
@@ -201,6 +225,10 @@ impl Session for StockClient {
         event: StreamEvent,
         completions: &mut Vec<Completion>,
     ) -> Result<(), Violation> {
+        if self.half_open_connection == Some(connection) {
+            self.half_open_connection.take_if(|_| matches!(event, StreamEvent::Closed));
+            return Ok(());
+        }
         let found = self.links.iter_mut().find(|(_, link)| link.id == connection);
         let (&server, link) = found.expect("a closed connection has no events");
         match event {

@@ -22,6 +22,7 @@ mod late_writes;
 mod leases;
 mod load_reports;
 mod log_replicas;
+mod lost_watches;
 mod manager_outages;
 mod manager_rebuild;
 mod membership;

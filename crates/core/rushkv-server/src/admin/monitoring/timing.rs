@@ -84,7 +84,9 @@ impl From<Wait> for DelayCause {
             Wait::Load(_) => Self::DiskRead,
             Wait::Output(_) | Wait::Memory => Self::Output,
             // A command that can wait for keys is not timed.
-            Wait::Predecessor | Wait::Input(_) | Wait::Keys | Wait::Precedence(_) => Self::Predecessor,
+            Wait::Predecessor | Wait::Watches | Wait::Input(_) | Wait::Keys | Wait::Precedence(_) => {
+                Self::Predecessor
+            }
         }
     }
 }

@@ -14,7 +14,8 @@ use crate::frontend::users::authenticate_user;
 use crate::{DEFAULT_USER_NAME, Server, UserRole};
 
 pub(super) fn run_quit(server: &mut Server, call: &mut Invocation<'_>) -> CommandResult {
-    server.get_caller(call).barrier = Barrier::Closing;
+    let connection = server.get_caller(call);
+    (connection.transaction, connection.barrier) = (None, Barrier::Closing);
     call.writer.write_ok();
     Ok(())
 }
@@ -184,7 +185,6 @@ pub(super) fn run_client(server: &mut Server, call: &mut Invocation<'_>) -> Comm
                 _ => return Err(format!("ERR Unrecognized option '{attribute}'").into()),
             };
             *field = parse_name(&attribute, value)?;
-            description.library_fingerprint.set_library_name(description.library_name.as_bytes());
             call.writer.write_ok();
         }
         ("info", []) => call.writer.write_verbatim(format_clients(server, |id| id == call.connection)),
