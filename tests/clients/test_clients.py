@@ -163,7 +163,7 @@ class StockClientTest(unittest.TestCase):
         self.seed_addresses = self.enterContext(self.cluster.run_proxy()).address
         self.credentials = self.cluster.secrets / "clients/admin"
         client = self.connect_redis_py()
-        self.assertEqual([node.name for node in client.get_nodes()], [self.seed_addresses])
+        self.assertEqual(list(client.nodes_manager.nodes_cache), [self.seed_addresses])
         process = self.start_program("proxy-cluster")
         self.check_failover(Node.keep_stopped)
         keys = sorted(key.decode() for key in client.scan_iter())
@@ -288,10 +288,11 @@ class StockClientTest(unittest.TestCase):
         self.wait_for_primaries(server, True)
         self.cluster.run_admin("balance", "wait")
         client.disconnect_connection_pools()  # type: ignore[no-untyped-call]
-        self.assertNotIn(server.address, [node.name for node in client.get_primaries()])
+        self.assertNotIn(server.address, client.nodes_manager.nodes_cache)
         with self.assertRaisesRegex(ResponseError, "use RKV.DBSIZE"):
             client.dbsize(target_nodes=client.PRIMARIES)
-        self.assertEqual(client.execute_command("RKV.DBSIZE", target_nodes=client.RANDOM), 200)
+        key_count = client.execute_command("RKV.DBSIZE", target_nodes=client.RANDOM)  # type: ignore[no-untyped-call]
+        self.assertEqual(key_count, 200)
         self.assertEqual(len(set(client.scan_iter())), 200)
         self.assertTrue(client.flushall())
         self.assertEqual(self.connect_redis_py().keys(target_nodes=client.PRIMARIES), [])
