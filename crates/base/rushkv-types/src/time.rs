@@ -5,11 +5,15 @@ pub use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use crate::extension::Extension;
+
 /// Milliseconds since the Unix epoch.
 pub type WallTime = u64;
 
 /// Correct wall clocks differ by at most this many milliseconds.
 pub const MAX_CLOCK_SKEW_MS: WallTime = 100;
+/// The error of a comparison of two wall clocks, which is made of readings in whole milliseconds.
+pub const CLOCK_ROUNDING_ERROR_MS: WallTime = 3;
 
 /// A reading of one node's monotonic clock, in nanoseconds. The clock advances while the node is frozen.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -20,6 +24,14 @@ impl Instant {
     pub const ZERO: Self = Self(0);
     /// Later than every clock reading.
     pub const NEVER: Self = Self(u64::MAX);
+}
+
+/// The manager's monotonic clock in its answer to a heartbeat. It shows whether the manager's wall clock has stepped.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct ManagerInstant(pub Instant);
+
+impl Extension for ManagerInstant {
+    const TAG: &'static str = "instant";
 }
 
 impl Add<Duration> for Instant {

@@ -27,10 +27,8 @@ pub struct Environment {
     pub now: WallTime,
     /// The latest time that may be the true one while clocks disagree. A value below `now` has no effect.
     pub latest_wall_time: WallTime,
-    /// `now` and `latest_wall_time` come from clocks that contradict each other, so either may be the true time.
-    pub has_clock_disagreement: bool,
-    /// No other clock has recently been compared, so the true time may lie outside those two.
-    pub is_time_unverified: bool,
+    /// Further clocks may be about to narrow the interval between those two times, so even a long TTL waits for them.
+    pub is_doubt_new: bool,
     /// The partition time of the view.
     pub partition_time: WallTime,
     /// The version of the request's log entry, if it yields mutations.
@@ -48,12 +46,6 @@ impl Environment {
     #[inline]
     pub fn get_write_version(&self) -> Version {
         self.next_version + self.version_offset
-    }
-
-    /// Returns the time from which a TTL counts, so that a correction of `now` cannot shorten it.
-    #[inline]
-    pub(crate) fn get_ttl_origin(&self) -> WallTime {
-        self.now.max(self.latest_wall_time)
     }
 }
 
@@ -89,10 +81,19 @@ impl<'a> Context<'a> {
     #[inline]
     pub(crate) fn get_header(&self, key: &[u8]) -> Result<Option<Header<'a>>> {
         match self.view.get_header(Key::from_user(key))? {
-            Some(header) if header.is_expired(self.environment.now) => {
+            Some(header) if self.environment.has_passed(header.expires_at)? => {
                 let is_absent = !self.is_write && header.is_expired(self.environment.partition_time);
                 if is_absent { Ok(None) } else { Err(Failure::ExpiredKey) }
             }
+            header => Ok(header),
+        }
+    }
+
+    /// Like `get_header`, for a write that replaces `key` whether it exists or not. Its deadline may be doubtful.
+    #[inline]
+    pub(crate) fn get_replaced_header(&self, key: &[u8]) -> Result<Option<Header<'a>>> {
+        match self.view.get_header(Key::from_user(key))? {
+            Some(header) if header.is_expired(self.environment.now) => Err(Failure::ExpiredKey),
             header => Ok(header),
         }
     }

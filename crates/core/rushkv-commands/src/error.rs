@@ -87,8 +87,10 @@ pub(crate) enum Failure {
     Miss,
     /// A key has expired, and must be deleted before the command runs.
     ExpiredKey,
-    /// The command must wait for its keys, or for the clocks to agree. The request has no reply and no effect.
+    /// The command must wait for its keys. The request has no reply and no effect.
     Blocked,
+    /// The result depends on which clock is correct. The request has no reply and no effect.
+    DoubtfulTime,
 }
 
 pub(crate) type Result<T = ()> = std::result::Result<T, Failure>;

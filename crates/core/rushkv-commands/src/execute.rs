@@ -134,13 +134,15 @@ impl<'a> Request<'a> {
 pub struct Outcome {
     /// [`Environment::get_write_version`] if there are mutations, the original version if an enveloped write was repeated, else 0.
     pub version: Version,
+    /// There is no reply and no mutation, because the result depends on which clock is correct.
+    pub is_time_doubtful: bool,
 }
 
 /// Executes `request`. Appends its reply to `reply`, and replaces the contents of `mutations`.
 ///
 /// The request must be logged exactly if it yields mutations. A read yields mutations if it meets a key whose
 /// deadline is after `partition_time` but not after `now`; the caller then runs it again as a write.
-/// After a [`Miss`], and if a command blocks, `reply` is unchanged and `mutations` is empty.
+/// After a [`Miss`], if a command blocks and if the time is doubtful, `reply` is unchanged and `mutations` is empty.
 pub fn execute_request(
     view: &dyn View,
     request: &Request<'_>,
@@ -160,12 +162,13 @@ pub fn execute_request(
         execution.discard_output();
         return Err(Miss);
     };
+    let is_time_doubtful = execution.is_time_doubtful;
     let version = if mutations.is_empty() {
         repeated_version.unwrap_or(Version::NONE)
     } else {
         environment.get_write_version()
     };
-    Ok(Outcome { version })
+    Ok(Outcome { version, is_time_doubtful })
 }
 
 /// Executes a command that is executable and has no keys, such as `PING` or `COMMAND`.
@@ -202,6 +205,7 @@ pub(crate) enum Abort {
     Miss,
     Oversized(LimitError),
     Blocked,
+    DoubtfulTime,
 }
 
 impl From<Miss> for Abort {
@@ -217,6 +221,7 @@ pub(crate) struct Execution<'a> {
     environment: Environment,
     options: &'a RequestOptions<'a>,
     client_id: Option<u64>,
+    is_time_doubtful: bool,
     pub(crate) reply: ReplyWriter<'a>,
     reply_offset: usize,
     mutations: &'a mut MutationBuffer,
@@ -238,6 +243,7 @@ impl<'a> Execution<'a> {
             environment,
             options,
             client_id: None,
+            is_time_doubtful: false,
             reply,
             reply_offset,
             mutations,
@@ -287,7 +293,7 @@ impl<'a> Execution<'a> {
                 let version = self.environment.get_write_version();
                 let reply = &self.reply.buffer[self.reply_offset..];
                 if reply.is_empty() {
-                    // The command blocks, so a later attempt records the reply.
+                    // The request waits, so a later attempt records the reply.
                     return Ok(None);
                 }
                 // The limit of the reply bounds the record, so it does not count as written data.
@@ -313,6 +319,10 @@ impl<'a> Execution<'a> {
             Some(Err(Abort::Oversized(error))) => self.refuse_request(error),
             Some(Err(Abort::Refused(error))) => self.refuse_request(error),
             Some(Err(Abort::Blocked)) => self.discard_output(),
+            Some(Err(Abort::DoubtfulTime)) => {
+                self.is_time_doubtful = true;
+                self.discard_output();
+            }
             Some(Err(Abort::Miss)) => {
                 self.refuse_request(self.overlay.get_base().check_load_limit().err().ok_or(Miss)?)
             }
@@ -341,8 +351,9 @@ impl<'a> Execution<'a> {
         for watch in watches {
             match self.check_watch(watch) {
                 Ok(is_satisfied) => is_unchanged &= is_satisfied,
-                Err(Miss) if self.overlay.get_remaining_work() == 0 => return Err(Abort::Miss),
-                Err(Miss) => is_missing = true,
+                Err(Abort::Miss) if self.overlay.get_remaining_work() == 0 => return Err(Abort::Miss),
+                Err(Abort::Miss) => is_missing = true,
+                Err(abort) => return Err(abort),
             }
         }
         if !is_unchanged {
@@ -360,18 +371,20 @@ impl<'a> Execution<'a> {
                 // The overlay may lack mutations of the earlier commands.
                 Err(Abort::Miss) if self.overlay.get_remaining_work() == 0 => return Err(Abort::Miss),
                 Err(Abort::Miss) => is_missing = true,
-                Err(Abort::Oversized(_) | Abort::Refused(_) | Abort::Blocked) if is_missing => break,
+                Err(Abort::Oversized(_) | Abort::Refused(_) | Abort::DoubtfulTime) if is_missing => break,
                 result => result?,
             }
         }
         if is_missing { Err(Abort::Miss) } else { Ok(()) }
     }
 
-    fn check_watch(&mut self, watch: &Watch<'_>) -> std::result::Result<bool, Miss> {
+    fn check_watch(&mut self, watch: &Watch<'_>) -> std::result::Result<bool, Abort> {
         let key = Key::from_user(watch.key);
         let view = self.overlay.get_base();
         let last_version = match view.get_header(key)? {
-            Some(header) if !header.is_expired(self.environment.now) => {
+            Some(header)
+                if !self.environment.has_passed(header.expires_at).map_err(|_| Abort::DoubtfulTime)? =>
+            {
                 return Ok(header.version == watch.key_version);
             }
             Some(header) => {
@@ -403,6 +416,7 @@ impl<'a> Execution<'a> {
                 }
                 Failure::Oversized(error) => return Err(Abort::Oversized(error)),
                 Failure::Blocked => return Err(Abort::Blocked),
+                Failure::DoubtfulTime => return Err(Abort::DoubtfulTime),
                 Failure::Miss => {
                     self.probe_arguments(command);
                     return Err(Abort::Miss);

@@ -16,6 +16,7 @@ mod collection;
 mod command;
 mod containment;
 mod context;
+mod deadlines;
 mod decimal;
 mod error;
 mod execute;

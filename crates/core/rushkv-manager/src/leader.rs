@@ -386,7 +386,7 @@ impl Leader {
             wall_time: host.read_wall_clock(),
             group: consensus.describe_group(self.follower_checks.needs_broadcast(), now),
             link_check_id: self.liveness.link_checks.latest_id,
-            extensions,
+            extensions: extensions.with(&rushkv_types::ManagerInstant(now)),
         }
     }
 

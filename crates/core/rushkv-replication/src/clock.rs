@@ -1,8 +1,7 @@
 //! The clocks of one server.
 
+use rushkv_clock::WallClock;
 use rushkv_types::{Duration, Instant};
-
-use crate::wall_clock::WallClock;
 
 /// Shorter pauses are the ordinary delays of a busy host.
 const MIN_PAUSE: Duration = Duration::from_millis(25);

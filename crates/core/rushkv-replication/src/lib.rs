@@ -32,7 +32,6 @@ mod snapshot;
 mod start_pacing;
 mod storage;
 mod version_audit;
-mod wall_clock;
 
 pub use api::{
     Arrival, BackupRoute, ClockStop, CommittedEntries, Notification, ReplicaRole, ReplicaStatus, Route,

@@ -105,14 +105,12 @@ pub struct Call {
     pub next_version: Option<Version>,
     /// The feature version of the cluster.
     pub feature_version: FeatureVersion,
-    /// The current wall time.
+    /// The earliest time that may be the true one.
     pub wall_time: WallTime,
     /// See [`rushkv_commands::Environment::latest_wall_time`].
     pub latest_wall_time: WallTime,
-    /// See [`rushkv_commands::Environment::has_clock_disagreement`].
-    pub has_clock_disagreement: bool,
-    /// See [`rushkv_commands::Environment::is_time_unverified`].
-    pub is_time_unverified: bool,
+    /// See [`rushkv_commands::Environment::is_doubt_new`].
+    pub is_doubt_new: bool,
     /// The ticket of the previous [`Outcome::Waiting`] of this request. It keeps the loaded data pinned.
     pub ticket: Option<Ticket>,
     /// Run a read against committed plus pending state, like a write.
@@ -137,6 +135,8 @@ pub enum Outcome<'a> {
     WriteRefused,
     /// Nothing happened and there is no reply, because the request needs [`Call::allows_long_request`].
     LongRequestRefused,
+    /// Nothing happened and there is no reply, because the result depends on which clock is correct.
+    DoubtfulTime,
 }
 
 /// The parameters of [`crate::Store::start_key_scan`].
@@ -152,6 +152,8 @@ pub struct KeyScan {
     pub pattern: Option<Vec<u8>>,
     /// Keys that have expired at this time are omitted.
     pub wall_time: WallTime,
+    /// A deadline after `wall_time`, but not after this time, is doubtful.
+    pub doubt_end: WallTime,
 }
 
 /// One step of a key scan. A scan yields every key that exists from its first to its last step exactly once.
@@ -164,6 +166,8 @@ pub struct KeyPage {
     /// The page omits a key that has not expired at the committed time, and that a pending write or another primary
     /// may still keep alive. The caller must discard the page, and repeat the step after [`crate::Store::commit_time`].
     pub needs_time_commit: bool,
+    /// The page has a key whose deadline is doubtful. The caller must discard the page, and repeat the step later.
+    pub is_time_doubtful: bool,
 }
 
 /// A notification for the server. See [`crate::Store::poll_event`].

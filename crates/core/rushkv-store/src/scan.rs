@@ -250,7 +250,7 @@ pub(crate) fn scan_keys(
     let committed_time =
         window.time.map_or_else(|| read_stored_state(engine, replica).map(|state| state.time), Ok)?;
 
-    let mut page = KeyPage { keys: Vec::new(), next_cursor: window.end, needs_time_commit: false };
+    let mut page = KeyPage { next_cursor: window.end, ..KeyPage::default() };
     let mut last_position = None;
     for ((position, name), header) in window.headers {
         if last_position.replace(position) != Some(position) && page.keys.len() >= scan.key_count.max(1) {
@@ -259,6 +259,7 @@ pub(crate) fn scan_keys(
         }
         match header {
             Some(header) if !header.is_expired(scan.wall_time.max(committed_time)) => {
+                page.is_time_doubtful |= header.is_expired(scan.doubt_end);
                 page.keys.push((name, header.object_type))
             }
             _ => page.needs_time_commit |= header.is_some_and(|header| !header.is_expired(committed_time)),

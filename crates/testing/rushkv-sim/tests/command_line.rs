@@ -89,26 +89,7 @@ fn known_issue_primary_with_a_delay_below_the_timeout_keeps_its_role() {
 }
 
 #[test]
-#[should_panic(expected = "because wall clocks disagree")]
-fn known_issue_unlinked_peer_prolongs_a_clock_disagreement() {
-    run_known_issue_plan("clock_disagreement_with_an_unlinked_peer");
-}
-
-#[test]
 #[should_panic(expected = "no write and read completed within 10 s")]
 fn known_issue_lossy_primary_with_one_backup_keeps_its_role() {
     run_known_issue_plan("lossy_primary_with_one_backup");
-}
-
-/// The checker names the first correct scan that follows the wrong one.
-#[test]
-#[should_panic(expected = "client 9: SCANNED {k.3.3}:s -> 0")]
-fn known_issue_scan_returns_an_expired_key_after_a_delayed_clock_sample() {
-    run_known_issue_plan("scan_returns_an_expired_key");
-}
-
-#[test]
-#[should_panic(expected = "client 3: RKV.VERSION {k.9.1}:a -> 952")]
-fn known_issue_key_expires_late_after_a_suspension_of_all_nodes() {
-    run_known_issue_plan("late_expiry_after_a_suspension_of_all_nodes");
 }

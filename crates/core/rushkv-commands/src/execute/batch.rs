@@ -60,7 +60,7 @@ impl Execution<'_> {
                     self.mutations.truncate(mutation_offset);
                     self.reply.write_error(error);
                 }
-                Err(Abort::Blocked) if executed_count > 0 => {
+                Err(Abort::DoubtfulTime) if executed_count > 0 => {
                     self.reply.buffer.truncate(reply_length);
                     self.mutations.truncate(mutation_offset);
                     break;

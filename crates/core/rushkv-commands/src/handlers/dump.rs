@@ -75,6 +75,7 @@ pub(crate) fn execute_restore(context: &mut Context<'_>, arguments: &[&[u8]]) ->
         ..0 => return fail_with("ERR Invalid TTL value, must be >= 0"),
         0 => None,
         time => {
+            time_format.require_precise_deadline(time, &context.environment)?;
             let deadline = time_format.compute_deadline(time, &context.environment);
             Some(deadline.ok_or_else(|| describe_invalid_time("restore"))? as WallTime)
         }

@@ -4,7 +4,7 @@ use rushkv_types::WallTime;
 
 use crate::arguments::{Keyword, parse_i64};
 use crate::context::{Context, Environment};
-use crate::error::{Failure, Result, fail_with, quote_argument};
+use crate::error::{Result, fail_with, quote_argument};
 use crate::view::{Header, Key};
 
 /// The meaning of a time in an argument or a reply.
@@ -47,17 +47,22 @@ impl TimeFormat {
         if self.is_relative { environment.get_ttl_origin() } else { 0 }
     }
 
-    /// Returns the result of `compute` for the origin of this format. While clocks disagree, the request must wait unless
-    /// both bounds of the time give the same result. `compute` must be monotonic.
+    /// Fails if `amount` is a TTL that is too short for the doubt about the time.
+    #[inline]
+    pub(super) fn require_precise_deadline(self, amount: i64, environment: &Environment) -> Result {
+        match self.is_relative && amount > 0 {
+            true => environment.require_precise_ttl(amount.saturating_mul(self.unit_ms).unsigned_abs()),
+            false => Ok(()),
+        }
+    }
+
+    /// Returns the result of the monotonic function `compute` for the origin of this format, unless that is doubtful.
     fn compute_exact_result<T: PartialEq>(
         self,
         environment: &Environment,
         compute: impl Fn(WallTime) -> T,
     ) -> Result<T> {
-        let result = compute(self.get_origin(environment));
-        let is_ambiguous = environment.is_time_unverified
-            || (environment.has_clock_disagreement && compute(environment.now) != result);
-        if self.is_relative && is_ambiguous { Err(Failure::Blocked) } else { Ok(result) }
+        if self.is_relative { environment.compute_exact_result(compute) } else { Ok(compute(0)) }
     }
 }
 
@@ -115,6 +120,7 @@ fn expire_key(
     };
     let header = header.filter(|_| is_permitted);
     if let Some(header) = header {
+        format.require_precise_deadline(amount, &context.environment)?;
         set_deadline(context, arguments[1], header, Some(deadline));
     }
     context.reply.write_integer(header.is_some().into());
@@ -154,7 +160,15 @@ fn write_deadline(context: &mut Context<'_>, key: &[u8], format: TimeFormat) -> 
             let unit_ms = format.unit_ms.unsigned_abs();
             let compute_amount =
                 |origin| deadline.saturating_sub(origin).saturating_add(unit_ms / 2) / unit_ms;
-            context.reply.write_unsigned(format.compute_exact_result(&context.environment, compute_amount)?);
+            let environment = &context.environment;
+            // A TTL that is far from the doubt is reported as its lower bound.
+            let amount = format.compute_exact_result(environment, compute_amount).or_else(|_| {
+                let origin = environment.get_ttl_origin();
+                environment
+                    .require_precise_ttl(deadline.saturating_sub(origin))
+                    .map(|()| compute_amount(origin))
+            })?;
+            context.reply.write_unsigned(amount);
         }
     }
     Ok(())

@@ -43,7 +43,9 @@ impl ExpiryOption<'_> {
         let Self::Deadline(format, argument) = self else { return Ok(None) };
         let amount = parse_i64(argument)?;
         match format.compute_deadline(amount, environment).filter(|_| amount > 0) {
-            Some(deadline) => Ok(Some(deadline as WallTime)),
+            Some(deadline) => {
+                format.require_precise_deadline(amount, environment).map(|()| Some(deadline as WallTime))
+            }
             None => fail_with(describe_invalid_time(command_name)),
         }
     }
@@ -138,6 +140,7 @@ fn set_value(
     let old_header = match options.condition {
         _ if options.returns_old_value => write_value(context, key)?,
         Condition::IfEqual(_) => get_string(context, key)?,
+        Condition::Always if options.expiry != ExpiryOption::Keep => context.get_replaced_header(key)?,
         _ => context.get_header(key)?,
     };
     let is_allowed = match options.condition {
@@ -242,7 +245,7 @@ fn set_pairs(context: &mut Context<'_>, pairs: &[&[u8]]) -> Result {
     let mut written_keys = ArgumentMap::new();
     for &[key, value] in pairs.as_chunks().0.iter().rev() {
         if written_keys.insert_value(key, ()) {
-            let old_header = context.get_header(key)?;
+            let old_header = context.get_replaced_header(key)?;
             replace_value(context, key, old_header, value, None);
         }
     }

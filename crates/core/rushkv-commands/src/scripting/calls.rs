@@ -185,6 +185,7 @@ impl Session<'_> {
             (Some(Abort::Oversized(error)), _) => Err(Failure::Oversized(error)),
             (Some(Abort::Refused(error)), _) => refuse_with(format!("{error}; the script had no effect")),
             (Some(Abort::Blocked), _) => Err(Failure::Blocked),
+            (Some(Abort::DoubtfulTime), _) => Err(Failure::DoubtfulTime),
             (Some(Abort::Miss), _) => Err(Failure::Miss),
             (None, Some(Stop::Unsupported(message))) => {
                 refuse_with(format!("ERR {message}; the script had no effect"))
@@ -293,7 +294,7 @@ impl Session<'_> {
         self.view_instruction_count += view_count;
         let value = match result {
             Ok(()) => None,
-            Err(abort @ (Abort::Oversized(_) | Abort::Refused(_) | Abort::Blocked)) => {
+            Err(abort @ (Abort::Oversized(_) | Abort::Refused(_) | Abort::DoubtfulTime)) => {
                 return Err(self.abort_run(abort));
             }
             Err(abort) if self.view.get_remaining_work() == 0 => return Err(self.abort_run(abort)),

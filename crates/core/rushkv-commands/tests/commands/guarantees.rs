@@ -46,19 +46,17 @@ fn expiry_behind_partition_time_is_a_plain_read() {
 #[test]
 fn ttl_counts_from_the_latest_time_and_ends_by_the_earliest() {
     let mut partition = Partition::default();
-    (partition.now, partition.latest_wall_time) = (1_000, 5_000);
+    (partition.now, partition.latest_wall_time) = (1_000, 1_100);
     partition.check_script(&[
         ("SET relative v PX 100", "+OK"),
         ("PTTL relative", ":100"),
-        ("PEXPIRETIME relative", ":5100"),
+        ("PEXPIRETIME relative", ":1200"),
         ("PEXPIRE relative 0", ":1"),
         ("EXISTS relative", ":0"),
-        ("SET absolute v PXAT 2000", "+OK"),
+        ("SET absolute v PXAT 1050", "+OK"),
         ("PTTL absolute", ":0"),
         ("EXISTS absolute", ":1"),
     ]);
-    partition.latest_wall_time = 1_050;
-    partition.check_script(&[("SET relative v PX 100", "+OK"), ("PTTL relative", ":100")]);
 }
 
 /// A partition whose keys have all expired must answer like an empty one.
@@ -323,7 +321,7 @@ fn batch_ends_before_a_ttl_that_depends_on_disagreeing_clocks() {
             let mut partition = Partition::default();
             partition.run_line("SET k v PXAT 10000");
             (partition.now, partition.latest_wall_time) = (1_000, 1_200);
-            (partition.has_clock_disagreement, partition.is_cold) = (true, is_cold);
+            (partition.is_doubt_new, partition.is_cold) = (true, is_cold);
             let arguments: Vec<_> = text.split("; ").map(split_words).collect();
             let commands: Vec<_> = arguments.iter().map(|words| resolve_command(words).unwrap()).collect();
             let batch = Batch { max_reply_bytes: 1_000, predecessor: None };

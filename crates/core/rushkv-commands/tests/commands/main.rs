@@ -4,6 +4,7 @@ mod batches;
 mod containment;
 mod costs;
 mod differential;
+mod doubtful_time;
 mod generator;
 mod guarantees;
 mod hot_paths;

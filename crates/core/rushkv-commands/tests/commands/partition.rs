@@ -31,7 +31,7 @@ pub struct Partition {
     deletion_versions: BTreeMap<OwnedKey, Version>,
     pub now: WallTime,
     pub latest_wall_time: WallTime,
-    pub has_clock_disagreement: bool,
+    pub is_doubt_new: bool,
     pub partition_time: WallTime,
     pub version: Version,
     pub seed: u64,
@@ -113,8 +113,7 @@ impl Partition {
         request.options.full_disk_error = self.full_disk_error;
         let environment = Environment {
             latest_wall_time: self.latest_wall_time,
-            has_clock_disagreement: self.has_clock_disagreement,
-            is_time_unverified: false,
+            is_doubt_new: self.is_doubt_new,
             now: self.now,
             partition_time: self.partition_time,
             next_version: self.version + 1,

@@ -161,7 +161,7 @@ pub fn add_health(view: &ClusterView, plan: &Plan, mut status: ClusterStatus) ->
     status
 }
 
-/// Names the primaries that refuse to report TTLs. A backup leaves such requests to its primary.
+/// Names the primaries that refuse requests with a doubtful expiry. A backup leaves such requests to its primary.
 fn describe_clock_disagreement(view: &ClusterView) -> Option<String> {
     let stores: Vec<_> = (view.stores.iter())
         .filter(|(_, store)| store.has_clock_disagreement && !store.report.primaries.is_empty())
@@ -169,7 +169,7 @@ fn describe_clock_disagreement(view: &ClusterView) -> Option<String> {
         .collect();
     (!stores.is_empty()).then(|| {
         format!(
-            "TTL and PTTL fail on {}{} because wall clocks disagree; synchronize the clocks of all servers and managers, and start or `rushkv admin remove` each server that is down",
+            "requests near a deadline fail on {}{} because wall clocks disagree; synchronize the clocks of all servers and managers",
             join_addresses(view, &stores[..stores.len().min(MAX_NAMED_SERVER_COUNT)]),
             if stores.len() > MAX_NAMED_SERVER_COUNT { ", ..." } else { "" }
         )

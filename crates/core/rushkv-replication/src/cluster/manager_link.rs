@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use rushkv_clock::RemoteClock;
 use rushkv_types::control::{ManagerRequest, Proposal, ToManager};
 use rushkv_types::driver::{FrameLane, Host};
 use rushkv_types::frame::{FrameKind, encode_frame};
@@ -11,7 +12,6 @@ use super::proposal_relay::ProposalRelay;
 use crate::ReplicationSettings;
 use crate::clock::{Clock, RunTime};
 use crate::health::window::LatencyWindow;
-use crate::wall_clock::WallSample;
 
 /// The interval of retransmissions, and of heartbeats while the server needs a manager.
 const RETRY_INTERVAL: Duration = Duration::from_millis(25);
@@ -52,7 +52,7 @@ pub(crate) struct ManagerLink {
     /// The round trips of heartbeats.
     pub window: LatencyWindow,
     /// The wall clock of `leader`.
-    pub wall_sample: Option<WallSample>,
+    pub wall_clock: RemoteClock,
     pub relay: ProposalRelay,
 
     heartbeat_sent_at: Option<RunTime>,
@@ -110,10 +110,16 @@ impl ManagerLink {
         now - *self.refused_since.get_or_insert(now) >= REFUSAL_TIMEOUT
     }
 
-    /// Returns the leader's wall clock, unless its address has the same host part as one of `addresses`.
-    pub fn find_independent_wall_sample(&self, addresses: &[&Address]) -> Option<WallSample> {
-        let leader_host = strip_port(self.leader.as_ref()?);
-        self.wall_sample.filter(|_| addresses.iter().all(|address| strip_port(address) != leader_host))
+    /// Records the `addresses` of the managers that the leader has named.
+    pub fn learn_addresses(&mut self, mut addresses: Vec<Address>, settings: &ReplicationSettings) {
+        addresses.retain(|address| !settings.managers.contains(address));
+        (self.learned_addresses, self.proposed_addresses) = (addresses, Vec::new());
+    }
+
+    /// Returns whether the host part of the leader's address differs from that of all `addresses`.
+    pub fn is_leader_apart_from(&self, addresses: &[&Address]) -> bool {
+        (self.leader.as_ref())
+            .is_some_and(|leader| addresses.iter().all(|address| strip_port(address) != strip_port(leader)))
     }
 
     /// Brings the next heartbeat forward.

@@ -76,8 +76,8 @@ pub(crate) enum Message<'a> {
         entry: EntryId,
         round: u64,
     },
-    /// The time that the clocks would show without a jump that the sender has seen. It concerns no partition.
-    FormerWallTime(WallTime),
+    /// See [`rushkv_clock::WallClock::get_disputed_time`]. It concerns no partition.
+    DisputedTime(WallTime),
 }
 
 /// A follower's progress.

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::{Index, IndexMut};
 
+use rushkv_clock::{ClockSample, RemoteClock, SampleEffect};
 use rushkv_types::driver::{FrameLane, Host};
 use rushkv_types::frame::{FrameKind, append_frame, append_value};
 use rushkv_types::{Address, ClusterMap, Duration, Instant, Member, StoreId};
@@ -14,7 +15,6 @@ use crate::cluster::frame_relay::Route;
 use crate::health::classifier::Health;
 use crate::health::peer::{PeerMonitor, SelfReport};
 use crate::storage::write_limit::{WriteLimit, WritePacer};
-use crate::wall_clock::WallSample;
 use crate::{ClockStop, ReplicationSettings};
 
 /// Output buffers above this capacity are released after use.
@@ -38,7 +38,7 @@ pub(crate) struct Peer {
     /// The highest revision of the peer's map that a frame has named.
     pub map_revision: u64,
     pub holder: LeaseHolder,
-    /// When a frame with a conclusive sample of the wall clock last extended the lease.
+    /// When a frame last extended the lease, and so yielded a sample of the wall clock.
     pub renewed_at: Instant,
     pub grantor: LeaseGrantor,
     pub monitor: PeerMonitor,
@@ -48,7 +48,7 @@ pub(crate) struct Peer {
     pub write_pacer: WritePacer,
     /// The uncommitted entries of the local primaries that this member has not synced.
     pub unacknowledged_bytes: u64,
-    pub wall_sample: Option<WallSample>,
+    pub wall_clock: RemoteClock,
     clock_comparison: ClockComparison,
     output: Vec<u8>,
     is_queued: bool,
@@ -62,7 +62,7 @@ pub(crate) struct HeaderChanges {
     /// The peer's health must be classified again.
     pub has_health_change: bool,
     pub local_clock_stop: Option<ClockStop>,
-    pub needs_wall_clock_vote: bool,
+    pub sample_effect: SampleEffect,
 }
 
 impl Peer {
@@ -92,7 +92,7 @@ impl Peer {
     }
 
     #[inline]
-    pub fn handle_header(&mut self, header: &FrameHeader, clock: &Clock, revision: u64) -> HeaderChanges {
+    pub fn handle_header(&mut self, header: &FrameHeader, clock: &mut Clock, revision: u64) -> HeaderChanges {
         let FrameHeader { sent_at, echo, .. } = *header;
         if let Some(request) = header.lease_request {
             self.grantor.grant_lease(request, sent_at, clock.now);
@@ -103,7 +103,7 @@ impl Peer {
                 .then(|| self.clock_comparison.measure_stop(sent_at, clock.now)),
             has_progress: is_renewal || header.map_revision > self.map_revision,
             has_health_change: header.report.has_other_fitness(self.monitor.report),
-            needs_wall_clock_vote: false,
+            sample_effect: SampleEffect::None,
         };
         self.map_revision = self.map_revision.max(header.map_revision);
         let echo_age = clock.now - echo.time;
@@ -117,17 +117,10 @@ impl Peer {
         {
             // The peer's clock may measure the delay 11/9 times as long as the local one.
             let max_age = echo_age.saturating_sub(Duration::from_micros(u64::from(echo.delay_us) * 9 / 11));
-            let mut sample = WallSample::new(header.wall_time, max_age, clock.now);
-            changes.needs_wall_clock_vote = self.wall_sample.is_none_or(|previous| {
-                sample.detect_jump(&previous)
-                    || sample.detect_drift(&previous)
-                    || sample.is_narrower_than(&previous)
-                    || !previous.is_recent(clock.now)
-                    || !clock.wall.is_current(&previous)
-            }) || clock.wall.is_vote_due(clock.now);
-            self.wall_sample = Some(sample);
+            let sample = ClockSample::new(header.wall_time, Some(sent_at), max_age, clock.now);
+            changes.sample_effect = clock.wall.record_sample(&mut self.wall_clock, sample);
         }
-        if is_renewal && self.wall_sample.is_none_or(|sample| sample.is_conclusive()) {
+        if is_renewal {
             self.renewed_at = clock.now;
         }
         changes
@@ -313,6 +306,11 @@ impl Peers {
     #[inline]
     pub fn defer_message(&mut self, index: PeerIndex, envelope: &Envelope<'_>) {
         append_value(&mut self.peers[index].output, envelope);
+    }
+
+    /// Adds a message to each frame that is already queued for this turn.
+    pub fn append_to_queued_frames(&mut self, envelope: &Envelope<'_>) {
+        self.queued.iter().for_each(|&index| append_value(&mut self.peers[index].output, envelope));
     }
 
     pub fn queue_bulk_message(&mut self, index: PeerIndex, envelope: &Envelope<'_>) {

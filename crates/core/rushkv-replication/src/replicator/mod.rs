@@ -2,10 +2,10 @@
 
 mod backup_reads;
 mod checkpoints;
+mod clock_votes;
 mod completions;
 mod configurations;
 mod feature_version;
-mod former_times;
 mod frame_relay;
 mod history;
 mod link_check;
@@ -17,8 +17,6 @@ mod registration;
 mod requests;
 mod survey;
 mod timers;
-
-use std::collections::BTreeMap;
 
 use rushkv_log::Log;
 use rushkv_types::control::ManagerRequest;
@@ -65,8 +63,6 @@ pub struct Replicator {
     pub(crate) promise: Promise,
     log_markers: LogMarkers,
     link_check: LinkCheck,
-    /// The peers that have failed, each with the time at which it was last linked.
-    failed_voters: BTreeMap<StoreId, RunTime>,
     pub(crate) ticked_at: Instant,
 
     pub(crate) next_tick_at: Instant,
@@ -118,7 +114,6 @@ impl Replicator {
             promise: Promise::read_from(storage.disk)?,
             log_markers,
             link_check: LinkCheck::default(),
-            failed_voters: BTreeMap::new(),
             apply_payloads,
             ticked_at: Instant::ZERO,
 
@@ -176,10 +171,11 @@ impl Replicator {
             let (wall_time, now) = (host.read_wall_clock(), host.read_clock());
             if now - std::mem::replace(&mut previous, now) < MAX_READING_GAP {
                 if self.is_clock_stop_suspected(wall_time, now) {
-                    self.context.clock.wall.record_step(self.context.clock.now);
-                    self.request_wall_samples();
+                    self.drop_leases();
+                    self.request_clock_samples();
                 }
-                return self.context.clock.wall.set_local_time(wall_time, now);
+                let clock = &mut self.context.clock;
+                return clock.wall.record_local_time(wall_time, now, clock.now);
             }
         }
     }
@@ -246,7 +242,7 @@ impl Replicator {
             self.fetch_map(host, &header);
             return Ok(());
         };
-        let changes = context.peers[peer].handle_header(&header, &context.clock, revision);
+        let changes = context.peers[peer].handle_header(&header, &mut context.clock, revision);
         context.health.has_watched_peer |= header.echo.is_active;
         if header.echo.is_probe {
             context.peers.queue_frame(peer);
@@ -255,18 +251,17 @@ impl Replicator {
         if let Some(stop) = changes.local_clock_stop {
             self.context.notify_server(Notification::ClockStopped(stop));
             self.context.clock.wall.record_stop(stop.duration, self.context.clock.now);
-            self.request_wall_samples();
+            self.drop_leases();
+            self.request_clock_samples();
         }
-        if changes.needs_wall_clock_vote {
-            self.update_wall_clock();
-        }
+        self.apply_sample_effect(changes.sample_effect);
         if changes.has_health_change {
             self.request_immediate_tick(true);
         }
         while !body.is_empty() {
             for Envelope { partition, primary_epoch, message } in self.take_envelopes(&mut body) {
-                if let Message::FormerWallTime(time) = message {
-                    self.handle_former_time(peer, time, header.echo.time);
+                if let Message::DisputedTime(time) = message {
+                    self.handle_disputed_time(time, header.echo.time);
                     continue;
                 }
                 if matches!(message, Message::ConfirmationRequest { .. }) {
@@ -337,7 +332,7 @@ impl Replicator {
         // A lease of length zero covers only the reads that arrived before its frame's send time.
         if self.context.peers.has_output() {
             self.read_clock(host);
-            self.queue_former_time();
+            self.queue_disputed_time();
         }
         let context = &mut self.context;
         let now = context.get_run_time();

@@ -6,15 +6,14 @@
 
 use std::collections::BTreeSet;
 
+use rushkv_clock::Doubt;
 use rushkv_types::control::{
     FromManager, Heartbeat, LogDetails, LogSuffix, ManagerReply, ManagerRequest, PrimaryReport,
     ReplicaPosition, StoreReport, ToManager,
 };
 use rushkv_types::driver::Host;
 use rushkv_types::survey::LOST_HISTORY_INCREMENT;
-use rushkv_types::{
-    Address, ClusterId, Instant, MapDelta, PartitionId, StoreId, StoreState, Version, WallTime,
-};
+use rushkv_types::{Address, ClusterId, MapDelta, PartitionId, StoreId, StoreState, Version};
 
 use super::feature_version::is_release_refusal;
 use crate::clock::RunTime;
@@ -25,8 +24,7 @@ use crate::protocol::context::Context;
 use crate::protocol::lease::{MAX_LEASE, add_max_drift};
 use crate::protocol::replica::{Replica, Role};
 use crate::storage::catalog::UNKNOWN_INCARNATION;
-use crate::wall_clock::WallSample;
-use crate::{ClockStop, Notification, Replicator};
+use crate::{Notification, Replicator};
 
 impl Replicator {
     /// Returns the cluster that the store has joined.
@@ -80,19 +78,8 @@ impl Replicator {
             Err(_) => return host.count_event("replication_invalid_frame"),
         }
         match message.reply {
-            ManagerReply::Heartbeat { sent_at, suspects, wall_time, group, link_check_id, .. }
-                if is_answer =>
-            {
-                link_check_id.inspect(|&id| self.start_link_check(id));
-                let mut addresses = group.addresses;
-                addresses.retain(|address| !self.context.settings.managers.contains(address));
-                (self.context.manager.learned_addresses, self.context.manager.proposed_addresses) =
-                    (addresses, Vec::new());
-                self.context.manager.needs_broadcast = group.needs_broadcast;
-                for store in suspects {
-                    self.context.peers.find_link(store).inspect(|&peer| self.context.watch_peer(peer));
-                }
-                self.record_manager_answer(message.sender, sent_at, wall_time);
+            reply @ ManagerReply::Heartbeat { .. } if is_answer => {
+                self.record_manager_answer(message.sender, reply)
             }
             ManagerReply::StoreInUse { store, address } if store == own_store && !self.is_registered() => {
                 if self.context.manager.record_refusal(self.context.clock.run_time) {
@@ -126,31 +113,27 @@ impl Replicator {
         }
     }
 
-    /// Records that `sender`, whose clock showed `wall_time`, has answered the heartbeat from `sent_at`.
-    fn record_manager_answer(&mut self, sender: Address, sent_at: Instant, wall_time: WallTime) {
-        let Context { manager, clock, settings, .. } = &mut self.context;
-
-        let mut sample = WallSample::new(wall_time, clock.now - sent_at, clock.now);
-        let has_jumped = manager.wall_sample.is_some_and(|previous| sample.detect_jump(&previous));
-        let stop = manager.wall_sample.replace(sample).and_then(|previous| sample.measure_stop(&previous));
+    /// Records the `reply` of `sender` to a heartbeat.
+    fn record_manager_answer(&mut self, sender: Address, reply: ManagerReply) {
+        let ManagerReply::Heartbeat {
+            sent_at, suspects, wall_time, group, link_check_id, extensions, ..
+        } = reply
+        else {
+            return;
+        };
+        link_check_id.inspect(|&id| self.start_link_check(id));
+        self.context.manager.learn_addresses(group.addresses, &self.context.settings);
+        self.context.manager.needs_broadcast = group.needs_broadcast;
+        for store in suspects {
+            self.context.peers.find_link(store).inspect(|&peer| self.context.watch_peer(peer));
+        }
+        let Context { manager, clock, .. } = &mut self.context;
         manager.relay.record_manager_answer(sent_at);
         let needs_tick = manager.record_answer(sender, clock.now - sent_at, clock.run_time);
-        if let Some(sample) = manager.find_independent_wall_sample(&[&settings.info.peer_address]) {
-            clock.wall.verify_range(sample);
-        }
         if needs_tick {
             self.request_immediate_tick(false);
         }
-        if has_jumped {
-            if let Some((earliest_start, duration)) = stop {
-                self.context
-                    .notify_server(Notification::ClockStopped(ClockStop { earliest_start, duration }));
-            }
-            self.update_wall_clock();
-        }
-        if std::mem::take(&mut self.context.manager.has_clock_waiter) {
-            self.context.notify_server(Notification::ManagerClockRead);
-        }
+        self.record_manager_clock(wall_time, &extensions, sent_at);
     }
 
     /// Requires a later map than `delta` if a log has an epoch above its configuration. No map is stored at feature version 0, so
@@ -275,11 +258,7 @@ impl Replicator {
         let positions_revision = if collected.is_some() { self.context.map.revision } else { 0 };
         let (positions, unsynced_partitions) = collected.unwrap_or_default();
         let (report, backup_read_rate) = has_report.then(|| self.build_report()).unzip();
-        let has_clock_disagreement = self.is_clock_disagreement_persistent();
-        if has_clock_disagreement {
-            // An idle server compares no clocks, so it would not detect the end of the disagreement.
-            self.context.watch_linked_peers();
-        }
+        let has_clock_disagreement = self.context.clock.wall.get_doubt() == Doubt::Persistent;
         let heartbeat = Heartbeat {
             sent_at: self.context.clock.now,
             // The manager cannot otherwise tell that a server with a current map receives nothing.

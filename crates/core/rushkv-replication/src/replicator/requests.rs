@@ -1,5 +1,6 @@
 //! The calls that the server makes on behalf of client requests.
 
+use rushkv_clock::WallClock;
 use rushkv_types::{
     ClusterMap, Duration, EntryId, Instant, JobProgress, Member, PartitionId, ReplicaId, StoreId, Version,
     WallTime, prefetch_value,
@@ -40,39 +41,16 @@ impl Replicator {
         self.context.member
     }
 
-    /// Returns the earliest wall time at `now` that the clocks of the cluster allow. Keys expire by it.
+    /// Returns an estimate of the wall time at `now`. Decisions about expiry need [`Self::get_wall_clock`] instead.
     #[inline]
     pub fn get_wall_time(&self, now: Instant) -> WallTime {
-        self.context.clock.wall.get_earliest_time(now)
+        self.context.clock.wall.get_estimated_time(now)
     }
 
-    /// Returns the latest wall time at `now` that the clocks of the cluster allow. A TTL counts from it.
+    /// Returns the interval of wall time that the clocks of the cluster allow.
     #[inline]
-    pub fn get_latest_wall_time(&self, now: Instant) -> WallTime {
-        self.context.clock.wall.get_latest_time(now)
-    }
-
-    /// Returns whether the earliest and the latest wall time differ by more than correct clocks do.
-    #[inline]
-    pub fn is_wall_time_uncertain(&self) -> bool {
-        self.context.clock.wall.is_uncertain()
-    }
-
-    /// Returns whether neither the skew of correct clocks nor the delay of frames explains that difference.
-    #[inline]
-    pub fn has_clock_disagreement(&self) -> bool {
-        self.context.clock.wall.has_disagreement()
-    }
-
-    /// Returns whether that disagreement has outlasted any that a suspension or an outvoted clock causes.
-    pub fn is_clock_disagreement_persistent(&self) -> bool {
-        self.context.clock.wall.is_disagreement_persistent()
-    }
-
-    /// Returns whether the wall time may have drifted with the local clock since another one last confirmed it.
-    #[inline]
-    pub fn is_wall_time_unverified(&self) -> bool {
-        self.context.clock.wall.is_unverified(self.context.clock.now)
+    pub fn get_wall_clock(&self) -> &WallClock {
+        &self.context.clock.wall
     }
 
     /// Starts loading the state that a request for `partition` needs into the processor's cache.
@@ -180,7 +158,7 @@ impl Replicator {
     /// Returns whether the manager has answered a heartbeat from after `time`, or is not expected to. If not, sends one.
     pub fn confirm_manager_clock(&mut self, time: Instant) -> bool {
         let context = &mut self.context;
-        if context.manager.wall_sample.is_some_and(|sample| sample.is_requested_after(time))
+        if context.manager.wall_clock.get_sample().is_some_and(|sample| sample.is_requested_after(time))
             || !context.is_manager_responsive()
             || context.clock.now - time >= MANAGER_CLOCK_TIMEOUT
         {
@@ -206,9 +184,6 @@ impl Replicator {
             return None;
         }
         if primary.has_write_capacity(state, &self.context) {
-            if self.context.clock.wall.is_tied() {
-                self.context.count_event("replication_write_with_tied_clocks");
-            }
             return Some(state.log.get_last().version + 1);
         }
         self.context.count_event("replication_write_backpressure");

@@ -1,15 +1,10 @@
 //! The periodic work of a server: health, probes, heartbeats, and the ticks of watched replicas.
 
-use std::collections::BTreeMap;
-
 use rushkv_types::driver::Host;
 use rushkv_types::{Duration, Instant, PartitionId};
 
-use crate::protocol::context::Context;
-use crate::protocol::peers::Peer;
 use crate::protocol::replica::{Replica, Role};
 use crate::settings::{IDLE_TICK_INTERVAL, TICK_INTERVAL};
-use crate::wall_clock::VOTER_TIMEOUT;
 use crate::{Notification, Replicator};
 
 /// The log bytes per tick that all learners of this server may receive together.
@@ -28,6 +23,9 @@ impl Replicator {
             return;
         }
         self.read_wall_clock(host);
+        if self.context.clock.wall.is_vote_due(now) {
+            self.count_clock_votes();
+        }
         let context = &mut self.context;
         let now = context.get_run_time();
         self.ticked_at = context.clock.now;
@@ -108,7 +106,6 @@ impl Replicator {
     fn update_health(&mut self) -> bool {
         let has_changes = self.context.update_health();
         if has_changes {
-            self.update_failed_voters();
             self.watch_all_replicas();
         }
         has_changes
@@ -148,71 +145,5 @@ impl Replicator {
                 self.start_verification(partition);
             }
         }
-    }
-
-    /// Compares the wall clocks of the linked hosts. Servers and managers on one host share a clock, which votes once.
-    pub(crate) fn update_wall_clock(&mut self) {
-        self.update_failed_voters();
-        let Context { peers, clock, map, manager, settings, .. } = &mut self.context;
-        let mut voters = BTreeMap::new();
-        let is_answering = |peer: &&Peer| {
-            peer.monitor.window.get_pending_duration(clock.run_time) <= peer.monitor.timeout
-                || clock.wall.needs_any_sample()
-        };
-        for peer in peers.iter_linked().filter(|peer| peer.is_current).filter(is_answering) {
-            if let Some(sample) = peer.wall_sample.filter(|sample| sample.is_recent(clock.now)) {
-                let info = &map.stores[&peer.member.store].info;
-                if clock.wall.is_current(&sample) || !voters.contains_key(&info.host) {
-                    voters.insert(&info.host, (&info.peer_address, sample));
-                }
-            }
-        }
-        clock.wall.has_pending_voter = peers.iter_linked().any(|peer| {
-            peer.is_current
-                && peer
-                    .monitor
-                    .window
-                    .pending_since
-                    .is_some_and(|since| clock.run_time - since < VOTER_TIMEOUT)
-                && !voters.contains_key(&map.stores[&peer.member.store].info.host)
-        });
-        let linked_stores = peers.iter_linked().filter(|peer| peer.is_current).map(|peer| &peer.member.store);
-        clock.wall.has_missing_voter = linked_stores.chain(self.failed_voters.keys()).any(|store| {
-            let host = &map.stores[store].info.host;
-            *host != settings.info.host && !voters.contains_key(host)
-        });
-        clock.wall.manager_sample = manager.wall_sample;
-        let receipt_times = voters
-            .values()
-            .filter(|(_, sample)| sample.is_conclusive())
-            .map(|(_, sample)| sample.received_at);
-        clock.wall.verified_at = receipt_times.fold(clock.wall.verified_at, Instant::max);
-        // Peers on the own host renew the leases, but compare no second clock.
-        let needs_manager_vote = voters.remove(&settings.info.host).is_some()
-            && voters.is_empty()
-            && (map.stores.iter()).any(|(&store, record)| {
-                record.info.host != settings.info.host && map.get_current_member(store).is_some()
-            });
-        let (mut addresses, samples): (Vec<_>, Vec<_>) = voters.into_values().unzip();
-        addresses.push(&settings.info.peer_address);
-        let has_jumped = match manager.find_independent_wall_sample(&addresses) {
-            Some(sample) if needs_manager_vote => clock.wall.count_manager_vote(sample, clock.now),
-            manager_sample => clock.wall.count_votes(&samples, manager_sample, clock.now),
-        };
-        if has_jumped {
-            self.request_wall_samples();
-        } else if clock.wall.needs_all_samples() {
-            self.context.watch_linked_peers();
-        }
-    }
-
-    /// Asks the peers and the manager for their clocks after a step, and makes requests wait for those of the backups.
-    #[cold]
-    pub(crate) fn request_wall_samples(&mut self) {
-        // An idle pair exchanges no frames.
-        self.context.watch_linked_peers();
-        self.context.manager.request_contact();
-        self.drop_leases();
-        self.request_immediate_tick(false);
     }
 }

@@ -106,7 +106,9 @@ impl Server {
             _ => return Ok(Some(Wait::Confirmation(partition))),
         }
         // A backup may compare only two clocks, whereas the primary compares those of all members.
-        if self.replicator.is_wall_time_uncertain() && original.commands.iter().any(Command::may_report_ttl) {
+        if self.replicator.get_wall_clock().is_uncertain()
+            && original.commands.iter().any(Command::may_report_ttl)
+        {
             return Err(DeclineReason::NeedsPrimary);
         }
         let request = rushkv_commands::Request::new(original.get_body(&[]), None, header.protocol);
@@ -120,8 +122,6 @@ impl Server {
         }
         let mut reply = std::mem::take(&mut self.reply_buffer);
         let result = match self.store.execute_request(Call { wall_time, ..call }, &request, &mut reply) {
-            // The result depends on a time that this server has not verified.
-            Outcome::Read if reply.is_empty() => Err(DeclineReason::NeedsPrimary),
             Outcome::Read => Ok(self.deliver_read(host, original, None, &mut reply)),
             Outcome::Waiting(ticket) => Ok(Some(Wait::Load(ticket))),
             Outcome::WriteRefused | Outcome::LongRequestRefused => Err(DeclineReason::NeedsPrimary),

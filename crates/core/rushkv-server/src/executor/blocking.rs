@@ -210,8 +210,10 @@ impl WaitingRequests {
     /// a client that does not read its replies delays no other one.
     pub(crate) fn enqueue_with_precedence(&mut self, wait: Wait, mut request: ParkedRequest, now: Instant) {
         let slot = request.header.slot;
-        request.header.has_precedence =
-            !matches!(wait, Wait::Keys | Wait::Confirmation(_) | Wait::Output(_) | Wait::Memory);
+        request.header.has_precedence = !matches!(
+            wait,
+            Wait::Keys | Wait::Confirmation(_) | Wait::Output(_) | Wait::Memory | Wait::Clocks
+        );
         if !request.header.has_precedence && wait != Wait::Keys {
             self.pass_precedence(&request, now);
         }

@@ -2,6 +2,7 @@
 
 use std::ops::ControlFlow::Break;
 
+use rushkv_clock::Doubt;
 use rushkv_commands::{
     BlockingMode, Command, MAX_REPLY_BYTES, RequestBody, RequestOptions, execute_keyless_command,
     is_transaction_delimiter,
@@ -318,14 +319,11 @@ impl Server {
         wait
     }
 
-    /// Returns whether `request` neither starts a TTL nor reports one while clocks disagree, or else whether the backups
-    /// have confirmed the time since its arrival.
+    /// Returns whether `request` starts no TTL, or else whether the backups have confirmed the time since its arrival.
     #[inline]
     fn confirm_ttl_origin(&mut self, Request { header, commands, .. }: &Request<'_>) -> bool {
-        let is_time_uncertain = self.replicator.is_wall_time_uncertain();
-        !commands.iter().any(|command| {
-            (command.is_write() && command.may_start_ttl()) || (is_time_uncertain && command.may_report_ttl())
-        }) || self.replicator.confirm_ttl_origin(header.partition, header.ready_at)
+        !commands.iter().any(|command| command.is_write() && command.may_start_ttl())
+            || self.replicator.confirm_ttl_origin(header.partition, header.ready_at)
     }
 
     #[inline]
@@ -396,6 +394,7 @@ impl Server {
                 Outcome::WaitForCommit(version) => break Some(version),
                 Outcome::Waiting(ticket) => return Some(Wait::Load(ticket)),
                 Outcome::LongRequestRefused => return Some(Wait::LongQueue(partition)),
+                Outcome::DoubtfulTime => return self.hold_doubtful_request(host, header),
                 Outcome::Write(payload) => {
                     let entry = self.replicator.append_entry(partition, payload);
                     self.now = host.read_clock();
@@ -411,32 +410,11 @@ impl Server {
                 }
             }
         };
-        let is_confirmed = self.confirm_read(host, header);
-        if reply.is_empty() {
-            return self.hold_unanswered_request(host, header, blocking_mode);
+        match self.confirm_read(host, header) {
+            _ if reply.is_empty() => Some(Wait::Keys),
+            false => Some(Wait::Confirmation(partition)),
+            true => self.deliver_read(host, original, commit_dependency.max(verdict.record_version), reply),
         }
-        if !is_confirmed {
-            return Some(Wait::Confirmation(partition));
-        }
-        self.deliver_read(host, original, commit_dependency.max(verdict.record_version), reply)
-    }
-
-    /// Returns the reason to wait for a request whose execution gave no reply. Unless it may block, its result depends on
-    /// which clock is correct, and it is refused if the disagreement is persistent.
-    fn hold_unanswered_request(
-        &mut self,
-        host: &mut dyn Host,
-        header: &RequestHeader,
-        blocking_mode: BlockingMode,
-    ) -> Option<Wait> {
-        if blocking_mode != BlockingMode::Disabled {
-            return Some(Wait::Keys);
-        }
-        if !self.replicator.is_clock_disagreement_persistent() {
-            return Some(Wait::Clocks);
-        }
-        self.refuse_request(host, header.origin, header.partition, Wait::Clocks.describe_reason());
-        None
     }
 
     /// Sends the `reply` of a confirmed read, once `commit_dependency` has committed, unless it must wait for memory.
@@ -483,16 +461,14 @@ impl Server {
 
     #[inline]
     pub(crate) fn create_call(&self, partition: PartitionId) -> Call {
-        let wall_time = self.replicator.get_wall_time(self.now);
-        let latest_wall_time = self.replicator.get_latest_wall_time(self.now);
+        let clock = self.replicator.get_wall_clock();
         Call {
             partition,
             next_version: None,
             feature_version: self.replicator.get_feature_version(),
-            wall_time,
-            latest_wall_time,
-            has_clock_disagreement: self.replicator.has_clock_disagreement(),
-            is_time_unverified: self.replicator.is_wall_time_unverified(),
+            wall_time: clock.get_earliest_time(self.now),
+            latest_wall_time: clock.get_latest_time(self.now),
+            is_doubt_new: clock.get_doubt() == Doubt::New,
             ticket: None,
             sees_pending: false,
             allows_long_request: false,
@@ -550,7 +526,9 @@ impl Server {
             Outcome::WaitForCommit(version) => Some(version),
             Outcome::Waiting(ticket) => return Some(Wait::Load(ticket)),
             Outcome::WriteRefused => return Some(Wait::WriteCapacity(partition)),
-            Outcome::LongRequestRefused => unreachable!("clearing a partition is no long request"),
+            Outcome::LongRequestRefused | Outcome::DoubtfulTime => {
+                unreachable!("clearing a partition is no long request, and reads no deadline")
+            }
         };
         if !self.confirm_read(host, header) {
             return Some(Wait::Confirmation(partition));
@@ -562,14 +540,8 @@ impl Server {
         let partition = request.header.partition;
         let options = crate::executor::tasks::get_scan_options(request);
         let (key_count, pattern) = (options.count, options.pattern.map(<[u8]>::to_vec));
-        let scan = KeyScan {
-            partition,
-            cursor,
-            key_count,
-            pattern,
-            // With the current time, each repetition of the step could find further keys expired.
-            wall_time: self.replicator.get_wall_time(request.header.received_at),
-        };
+        let (wall_time, doubt_end) = self.compute_scan_times(request.header.received_at);
+        let scan = KeyScan { partition, cursor, key_count, pattern, wall_time, doubt_end };
         let status = self.replicator.inspect_replica(partition).expect("a served partition has a replica");
         let payloads =
             create_payload_source(self.replicator.inspect_entries(partition, status.applied_version));

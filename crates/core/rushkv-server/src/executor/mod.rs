@@ -3,6 +3,7 @@
 pub(crate) mod backup_reads;
 pub(crate) mod blocking;
 pub(crate) mod commits;
+mod doubtful_time;
 pub(crate) mod execution;
 pub(crate) mod request;
 pub(crate) mod tasks;

@@ -61,7 +61,7 @@ pub(crate) enum Wait {
     Keys,
     /// A blocked request of the slot has been woken, and runs before this write. See [`crate::executor::blocking`].
     Precedence(Slot),
-    /// The result depends on the remaining time of a key, and the wall clocks disagree.
+    /// The result depends on which wall clock is correct.
     Clocks,
     /// The write's client has ended its input, and the manager's clock may show that the write is late.
     ManagerClock,
@@ -81,9 +81,7 @@ impl Wait {
             Self::LongQueue(_) => "has a queue of long requests",
             Self::Load(_) => "is waiting for the disk, for memory or for a long request",
             Self::Memory => "has a large reply, and the server is short of memory for it",
-            Self::Clocks => {
-                "cannot determine a remaining TTL, because the wall clocks disagree or cannot be compared"
-            }
+            Self::Clocks => "cannot decide an expiry, because the wall clocks disagree or cannot be compared",
             Self::Keys => "has too many blocked commands of this connection",
             Self::Output(_)
             | Self::Input(_)
@@ -540,6 +538,13 @@ impl Server {
         if !self.confirm_read(host, &request.header) {
             return self.waiting.runnable.push_back(request);
         }
+        if page.is_time_doubtful {
+            request.header.ticket = None;
+            return match self.hold_doubtful_request(host, &request.header) {
+                Some(wait) => self.waiting.enqueue_request(wait, request),
+                None => self.release_request(&request),
+            };
+        }
         if page.needs_time_commit {
             host.count_event("server_key_scan_repeated");
             let wait = self.commit_time(request.header.partition);
@@ -693,13 +698,7 @@ impl Server {
     pub(crate) fn expire_waiting_requests(&mut self, host: &mut dyn Host, now: Instant) {
         let has_abandoned_requests = std::mem::take(&mut self.clients.has_abandoned_requests);
         self.check_blocked_requests(host);
-        let must_wait = self.replicator.has_clock_disagreement() || self.replicator.is_wall_time_unverified();
-        if !must_wait || self.replicator.is_clock_disagreement_persistent() {
-            self.waiting.wake_whole_queue(Wait::Clocks);
-        } else if self.waiting.has_queue(Wait::Clocks) {
-            // An idle server compares no clocks.
-            self.replicator.watch_peers();
-        }
+        self.waiting.wake_whole_queue(Wait::Clocks);
         let is_abandoned = |request: &ParkedRequest| {
             has_abandoned_requests && self.clients.get_connection(request.header.origin.connection).is_none()
         };

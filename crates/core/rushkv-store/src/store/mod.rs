@@ -76,13 +76,12 @@ pub struct Store {
 impl Call {
     #[inline]
     fn create_environment(self, now: WallTime, partition: &Partition, seed: u64) -> Environment {
-        let Self { latest_wall_time, has_clock_disagreement, is_time_unverified, .. } = self;
+        let Self { latest_wall_time, is_doubt_new, .. } = self;
         let next_version = self.next_version.unwrap_or(Version::NONE);
         Environment {
             now,
             latest_wall_time,
-            has_clock_disagreement,
-            is_time_unverified,
+            is_doubt_new,
             partition_time: partition.cache.state.time,
             next_version,
             version_offset: partition.pending_state.version_offset,
@@ -188,10 +187,10 @@ impl Store {
             }
             self.statistics.hit_count += 1;
             if self.mutations.is_empty() {
-                return if dependency == Version::NONE {
-                    Outcome::Read
-                } else {
-                    Outcome::WaitForCommit(dependency)
+                return match dependency {
+                    _ if outcome.is_time_doubtful => Outcome::DoubtfulTime,
+                    Version::NONE => Outcome::Read,
+                    version => Outcome::WaitForCommit(version),
                 };
             }
             let outcome = self.attempt_write(call);

@@ -74,6 +74,7 @@ pub(super) struct RequestResult {
 pub(crate) struct Execution {
     reply: Vec<u8>,
     reply_version: Version,
+    is_time_doubtful: bool,
     /// The newest pending write that the request read, or 0.
     dependency: Version,
     /// The last write at the time of the execution.
@@ -176,6 +177,7 @@ impl OffloadedRequest {
         Ok(Some(Execution {
             reply,
             reply_version,
+            is_time_doubtful: outcome.is_time_doubtful,
             dependency,
             written_version,
             first_ignored_version,
@@ -368,6 +370,9 @@ impl Store {
         execution: Execution,
         reply: &mut Vec<u8>,
     ) -> Outcome<'_> {
+        if execution.is_time_doubtful {
+            return Outcome::DoubtfulTime;
+        }
         if reply.is_empty() {
             *reply = execution.reply;
         } else {

@@ -85,8 +85,7 @@ impl Harness {
             feature_version: rushkv_types::FeatureVersion::LATEST,
             wall_time: self.wall_time,
             latest_wall_time: 0,
-            has_clock_disagreement: false,
-            is_time_unverified: false,
+            is_doubt_new: false,
             ticket,
             sees_pending: false,
             allows_long_request: true,
@@ -214,6 +213,7 @@ impl Harness {
                     ticket = Some(new_ticket);
                     continue;
                 }
+                Outcome::DoubtfulTime => unreachable!("the time has no doubt"),
                 Outcome::WriteRefused | Outcome::LongRequestRefused => {
                     unreachable!("the call allows any request")
                 }

@@ -133,7 +133,8 @@ fn slow_key_scan_avoids_the_bulk_lane_and_yields_no_page_after_its_cancellation(
     let mut harness = open_harness(1 << 30);
     harness.run_command(&format!("SET {} 1", "k".repeat(60_000)));
     let pattern = Some(format!("*[{}]x", "a".repeat(8_000_000)).into_bytes());
-    let scan = KeyScan { partition: PARTITION, cursor: 0, key_count: 10, pattern, wall_time: 0 };
+    let scan =
+        KeyScan { partition: PARTITION, cursor: 0, key_count: 10, pattern, wall_time: 0, doubt_end: 0 };
     let payloads = harness.build_payload_source();
     let ticket = harness.store.start_key_scan(&mut harness.host, scan, payloads);
     assert_eq!(harness.host.last_lane, Some(JobLane::Script));

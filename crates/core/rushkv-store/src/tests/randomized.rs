@@ -208,8 +208,7 @@ impl Simulation {
         let run_model_at = |version: Version, time_version: Version, next_version: Version| {
             let environment = Environment {
                 latest_wall_time: 0,
-                has_clock_disagreement: false,
-                is_time_unverified: false,
+                is_doubt_new: false,
                 now: call.wall_time.max(models[time_version.0 as usize].time),
                 partition_time: models[committed_version.0 as usize].time,
                 next_version,
@@ -253,6 +252,7 @@ impl Simulation {
             Outcome::Read => (committed_version, None),
             Outcome::WaitForCommit(version) => (version, None),
             Outcome::Write(payload) => (last_version, Some(payload.to_vec())),
+            Outcome::DoubtfulTime => unreachable!("the time has no doubt"),
             Outcome::WriteRefused | Outcome::LongRequestRefused => {
                 unreachable!("the call allows any request")
             }
@@ -349,6 +349,7 @@ impl Simulation {
         let wall_time = wall_time.max(model.time);
         while let Some(cursor) = next_cursor {
             let scan = KeyScan {
+                doubt_end: 0,
                 partition: PARTITION,
                 cursor,
                 key_count: self.random.draw_below(6) as usize,

@@ -60,7 +60,14 @@ fn key_scan_does_not_read_a_log_that_is_longer_than_the_cache() {
     (0..10).for_each(|index| append_message(&mut harness, index));
     for expected_keys in [&["inbox", "stored"][..], &["inbox"]] {
         let wall_time = harness.wall_time;
-        let scan = KeyScan { partition: PARTITION, cursor: 0, key_count: 10, pattern: None, wall_time };
+        let scan = KeyScan {
+            partition: PARTITION,
+            cursor: 0,
+            key_count: 10,
+            pattern: None,
+            wall_time,
+            doubt_end: 0,
+        };
         harness.store.start_key_scan(&mut harness.host, scan, Box::new(|_| panic!("the log was read")));
         let events = harness.run_turn();
         let [StoreEvent::KeysScanned(_, page)] = &events[..] else { panic!("unexpected events {events:?}") };

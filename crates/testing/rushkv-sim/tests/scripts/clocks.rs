@@ -1,8 +1,9 @@
 //! Expiry while clocks are wrong or commits are late.
 
 use rushkv_check::history::Reply;
-use rushkv_sim::driver::{Endpoint, LinkEffect};
+use rushkv_sim::driver::{Endpoint, LinkEffect, MILLISECOND, SECOND, START_WALL_TIME};
 use rushkv_sim::plan::FaultKind;
+use rushkv_types::MAX_CLOCK_SKEW_MS;
 
 use crate::harness::{CRASH, MANAGERS, Script, run_adjusted_script, run_script, use_lease};
 use crate::status_advice::fetch_status;
@@ -68,6 +69,20 @@ fn suspend_members(script: &mut Script, indexes: &[usize]) {
     script.run_for(8_000);
 }
 
+/// Repeats `line` while it is refused, for at most 62 s, and returns the reply.
+#[track_caller]
+fn execute_after_doubt(script: &mut Script, line: &str) -> String {
+    let end_time = script.simulation.world.now + 62 * SECOND;
+    loop {
+        let reply = execute_lines(script, line);
+        if reply != "TRYAGAIN" && reply != "TIMEDOUT" {
+            return reply;
+        }
+        assert!(script.simulation.world.now < end_time, "`{line}` is still refused after 62 s");
+        script.run_for(100);
+    }
+}
+
 #[test]
 fn stop_of_monotonic_clocks_changes_no_ttl() {
     for indexes in [&[0, 1, 2][..], &[0, 1], &[0], &[1, 2]] {
@@ -92,6 +107,7 @@ fn stop_of_monotonic_clocks_beside_a_wrong_wall_clock_changes_no_ttl() {
                 15_000,
             );
             suspend_members(script, &[0, 1, 2]);
+            assert_eq!(execute_after_doubt(script, "SET {unchecked}:k v PX 3000"), "OK");
             script.execute_command("SET {s}:first v PX 3000");
             script.run_load(2_500);
             assert_eq!(script.execute_command("EXISTS {s}:first"), "1", "the key expired early");
@@ -166,6 +182,37 @@ fn assert_complete_ttl(script: &mut Script) {
     assert!(deadline >= expected - 10, "the deadline is {deadline} ms; expected at least {expected} ms");
 }
 
+/// Requires that `{s}:k` is not reported absent while clocks are wrong.
+#[track_caller]
+fn assert_no_expiry(script: &mut Script) {
+    let reply = execute_lines(script, "EXISTS {s}:k");
+    assert!(reply == "1" || reply == "TRYAGAIN", "the key expired early: EXISTS is {reply}");
+}
+
+/// Like [`assert_no_expiry`], and requires that the key exists once all wall clocks have been corrected.
+#[track_caller]
+fn assert_key_is_kept(script: &mut Script) {
+    assert_no_expiry(script);
+    (0..script.simulation.world.machines.len()).for_each(|machine| set_wall_clock_error(script, machine, 0));
+    // A server that has only seen the wrong time doubts the correction.
+    assert_eq!(execute_after_doubt(script, "EXISTS {s}:k"), "1", "the key expired early");
+}
+
+fn get_time_ms(script: &Script) -> u64 {
+    script.simulation.world.now / MILLISECOND
+}
+
+/// Requires that `key` exists, or that the reply has waited until `deadline_ms` since the start of the simulation.
+#[track_caller]
+fn assert_no_expiry_before(script: &mut Script, key: &str, deadline_ms: u64) {
+    let reply = script.execute_command(&format!("EXISTS {key}"));
+    let time_ms = get_time_ms(script);
+    assert!(
+        reply == "1" || time_ms >= deadline_ms,
+        "the key expired at {time_ms} ms; expected {deadline_ms} ms"
+    );
+}
+
 #[test]
 fn idle_primary_with_a_fast_clock_sweeps_no_key_early() {
     run_unchecked_script(|script| {
@@ -225,11 +272,11 @@ fn two_clocks_that_jump_ahead_expire_no_key() {
         run_unchecked_script(|script| {
             let members = script.get_members();
             script.execute_command("SET {s}:k v PX 600000");
-            for error_ms in [HOUR_MS, 0] {
-                indexes.iter().for_each(|&index| set_wall_clock_error(script, members[index], error_ms));
-                script.run_load(4_000);
-                assert_eq!(script.execute_command("EXISTS {s}:k"), "1", "the key expired early");
-            }
+            move_clocks_ahead(script, &indexes.map(|index| members[index]));
+            script.run_load(4_000);
+            assert_key_is_kept(script);
+            script.run_load(4_000);
+            assert_key_is_kept(script);
         });
     }
 }
@@ -244,8 +291,9 @@ fn two_clocks_that_jump_ahead_expire_no_key_of_an_idle_partition() {
             [0, backup_index].iter().for_each(|&index| set_wall_clock_error(script, members[index], HOUR_MS));
             for _ in 0..4 {
                 script.run_for(4_000);
-                assert_eq!(script.execute_command("EXISTS {s}:k"), "1", "the key expired early");
+                assert_no_expiry(script);
             }
+            assert_key_is_kept(script);
         });
     }
 }
@@ -259,7 +307,7 @@ fn two_clocks_that_jump_ahead_expire_no_key_while_the_third_server_answers_late(
         script.run_load(3_000);
         script.inject_fault(&members[2..], FaultKind::Freeze, 300);
         script.run_load(3_000);
-        assert_eq!(script.execute_command("EXISTS {s}:k"), "1", "the key expired early");
+        assert_key_is_kept(script);
     });
 }
 
@@ -273,7 +321,7 @@ fn two_clocks_that_jump_ahead_expire_no_key_while_the_third_server_is_silent() {
         script.run_load(3_000);
         script.inject_fault(&members[2..], FaultKind::Freeze, 3_000);
         script.run_load(4_000);
-        assert_eq!(script.execute_command("EXISTS {s}:k"), "1", "the key expired early");
+        assert_key_is_kept(script);
     }
 }
 
@@ -284,14 +332,11 @@ fn two_clocks_that_jump_by_120_ms_shorten_no_ttl() {
             run_unchecked_script(|script| {
                 let members = script.get_members();
                 script.run_load(300);
+                let deadline_ms = get_time_ms(script) + 3_000;
                 script.execute_command("SET {s}:earlier v PX 3000");
                 indexes.iter().for_each(|&index| set_wall_clock_error(script, members[index], error_ms));
                 script.run_load(2_970);
-                let reply = script.execute_command("EXISTS {s}:earlier");
-                assert_eq!(
-                    reply, "1",
-                    "the key expired early after clocks {indexes:?} jumped by {error_ms} ms"
-                );
+                assert_no_expiry_before(script, "{s}:earlier", deadline_ms - 2);
                 assert_complete_ttl(script);
             });
         }
@@ -321,7 +366,7 @@ fn backup_whose_clock_jumped_ahead_with_that_of_its_primary_expires_no_key_after
             script.run_load(4_000);
             script.inject_fault(&members[..1], CRASH, 20_000);
             script.run_load(4_000);
-            assert_eq!(script.execute_command("EXISTS {s}:k"), "1", "the key expired early");
+            assert_key_is_kept(script);
         });
     }
 }
@@ -337,7 +382,7 @@ fn assert_key_survives(server_count: usize, steps: impl Fn(&mut Script, [Endpoin
         script.execute_command("SET {s}:k v PX 600000");
         steps(script, script.get_members());
         script.run_load(4_000);
-        assert_eq!(script.execute_command("EXISTS {s}:k"), "1", "the key expired early");
+        assert_key_is_kept(script);
     }
 }
 
@@ -405,12 +450,13 @@ fn two_clocks_that_jump_ahead_just_after_a_suspension_expire_no_key() {
 fn two_clocks_that_drift_ahead_expire_no_key_while_the_manager_confirms_the_third() {
     for indexes in [[0, 1], [1, 2]] {
         assert_key_survives(3, |script, members| {
+            let deadline_ms = get_time_ms(script) + 10_000;
             script.execute_command("SET {s}:short v PX 10000");
             for step in 1..=970 {
                 indexes.iter().for_each(|&index| set_wall_clock_error(script, members[index], step));
                 script.run_load(10);
             }
-            assert_eq!(script.execute_command("EXISTS {s}:short"), "1", "the key expired early");
+            assert_no_expiry_before(script, "{s}:short", deadline_ms - MAX_CLOCK_SKEW_MS);
         });
     }
 }
@@ -432,6 +478,7 @@ fn only_running_host_expires_no_key_while_the_manager_contradicts_its_clock() {
         let script = &mut Script::start_cluster(seed, |plan| plan.topology.servers_per_host = 2);
         let mut members = script.get_members();
         members.sort_unstable();
+        let deadline_ms = get_time_ms(script) + 10_000;
         script.execute_command("SET {s}:k v PX 10000");
         script.inject_fault(&members[2..], CRASH, if has_restart { 5_000 } else { 11_000 });
         if has_restart {
@@ -442,7 +489,7 @@ fn only_running_host_expires_no_key_while_the_manager_contradicts_its_clock() {
             members[..2].iter().for_each(|&member| set_wall_clock_error(script, member, error_ms));
             script.run_load(10);
         }
-        assert_eq!(script.execute_command("EXISTS {s}:k"), "1", "the key expired early");
+        assert_no_expiry_before(script, "{s}:k", deadline_ms - MAX_CLOCK_SKEW_MS);
         script.run_load(500);
         assert_eq!(script.execute_command("EXISTS {s}:k"), "0", "the key expired late");
     }
@@ -482,26 +529,85 @@ fn clocks_of_all_servers_that_jump_ahead_expire_no_key_if_those_of_the_managers_
     assert_key_survives(3, |script, members| move_clocks_ahead(script, &members));
 }
 
-/// The readings equal those of two correct servers and correct managers beside one clock that is behind.
+/// The limits of the fault model. In both cases, the readings equal those of a run in which the key must expire.
 #[test]
-#[should_panic(expected = "the key expired early")]
-fn known_issue_most_clocks_that_start_ahead_with_those_of_the_managers_expire_a_key() {
-    assert_key_survives(3, |script, members| {
-        script.inject_fault(&members, CRASH, 500);
-        script.run_for(100);
-        move_clocks_ahead(script, &[&MANAGERS, &members[..2]].concat());
-    });
+fn key_expires_if_most_clocks_start_ahead_or_all_stay_ahead_for_a_minute() {
+    for is_start in [true, false] {
+        let script = &mut Script::start_cluster(1, |plan| plan.topology.server_count = 3);
+        let members = script.get_members();
+        script.execute_command("SET {s}:k v PX 600000");
+        if is_start {
+            script.inject_fault(&members, CRASH, 500);
+            script.run_for(100);
+        }
+        move_clocks_ahead(script, &[&MANAGERS, &members[..if is_start { 2 } else { 3 }]].concat());
+        script.run_for(if is_start { 4_000 } else { 61_000 });
+        assert_eq!(script.execute_command("EXISTS {s}:k"), "0");
+    }
 }
 
-/// The readings equal those after a suspension of all machines, after which the key must expire.
 #[test]
-#[should_panic(expected = "the key expired early")]
-fn known_issue_all_clocks_that_jump_ahead_expire_a_key() {
-    run_unchecked_script(|script| {
-        script.execute_command("SET {s}:k v PX 600000");
-        move_clocks_ahead(script, &[MANAGERS, script.get_members()].concat());
+fn jump_of_all_clocks_ends_no_ttl_or_request_id_and_fails_only_doubtful_requests() {
+    for servers_per_host in [1, 3] {
+        let script = &mut Script::start_cluster(1, |plan| {
+            (plan.topology.server_count, plan.topology.servers_per_host) = (3, servers_per_host)
+        });
+        let machines = [MANAGERS, script.get_members()].concat();
+        execute_lines(script, "SET {s}:k v EX 600\nSET {s}:far v EX 86400\nRKV.ONCE {s}:n id INCR {s}:n");
+        move_clocks_ahead(script, &machines);
         script.run_load(4_000);
-        assert_eq!(script.execute_command("EXISTS {s}:k"), "1", "the key expired early");
+        for (line, expected) in [
+            ("GET {s}:k", "TRYAGAIN"),
+            ("BLPOP {s}:k 0", "TRYAGAIN"),
+            (KEY_SCAN, "TRYAGAIN"),
+            ("SET {s}:lock v EX 10", "TRYAGAIN"),
+            ("GET {s}:far", "v"),
+            ("TTL {s}:far", "82796"),
+            ("EXPIRE {s}:far 90000", "1"),
+            ("RKV.ONCE {s}:n id INCR {s}:n", "1"),
+        ] {
+            assert_eq!(execute_lines(script, line), expected, "{line}");
+        }
+        script.run_for(50_000);
+        assert_key_is_kept(script);
+        assert_eq!(execute_lines(script, "RKV.ONCE {s}:n id INCR {s}:n"), "1");
+    }
+}
+
+#[test]
+fn suspension_of_all_machines_needs_no_operator_and_shows_no_expired_key() {
+    for (suspension_ms, doubt_ms) in [(2_000, 2_000), (8 * HOUR_MS as u64, 60_000)] {
+        let script = &mut Script::start_cluster(1, |plan| {
+            (plan.topology.server_count, plan.topology.servers_per_host) = (3, 3)
+        });
+        execute_lines(script, "SET {s}:k v PX 1000\nSET {s}:far v EX 86400");
+        script.inject_fault(&[MANAGERS, script.get_members()].concat(), FaultKind::Suspend, suspension_ms);
+        script.run_for(suspension_ms);
+        let end_ms = get_time_ms(script) + doubt_ms + 500;
+        assert_eq!(execute_lines(script, "GET {s}:far"), "v");
+        while get_time_ms(script) < end_ms {
+            let reply = execute_lines(script, "EXISTS {s}:k");
+            assert!(reply == "0" || reply == "TRYAGAIN", "the key expired late: EXISTS is {reply}");
+            script.run_for(100);
+        }
+        assert_eq!(execute_lines(script, "EXISTS {s}:k"), "0");
+        assert_timely_expiry(script, 700);
+    }
+}
+
+#[test]
+fn blocking_pop_waits_for_a_doubtful_list_and_delays_no_other_write() {
+    run_unchecked_script(|script| {
+        let machines = [MANAGERS, script.get_members()].concat();
+        execute_lines(script, "RPUSH {s}:list a\nEXPIRE {s}:list 600");
+        move_clocks_ahead(script, &machines);
+        script.run_for(100);
+        let session = script.open_session(script.get_primary());
+        script.send_lines(session, "BLPOP {s}:list 0");
+        script.run_for(500);
+        assert_eq!(execute_lines(script, "SET {s}:other v"), "OK");
+        machines.iter().for_each(|&machine| set_wall_clock_error(script, machine, 0));
+        assert_eq!(script.read_session_reply(session).to_string(), r#"["{s}:list","a"]"#);
     });
 }
 
@@ -719,10 +825,8 @@ fn ttl_is_reported_with_skew_or_one_wrong_clock_of_three_on_fast_and_slow_links(
     }
 }
 
-/// The readings equal those of a skew that arose after the start of the TTL.
 #[test]
-#[should_panic(expected = "PTTL is TRYAGAIN")]
-fn known_issue_pttl_fails_with_a_constant_skew_of_150_ms_in_half_of_the_clocks() {
+fn pttl_is_reported_with_a_constant_skew_of_150_ms_in_half_of_the_clocks() {
     run_unchecked_script(|script| {
         script.execute_command("SET {s}:k v PX 600000");
         for machine in [&MANAGERS, &script.get_members()[2..]].concat() {
@@ -734,7 +838,7 @@ fn known_issue_pttl_fails_with_a_constant_skew_of_150_ms_in_half_of_the_clocks()
 }
 
 #[test]
-fn tie_reports_no_short_ttl_after_a_drift_or_a_jump() {
+fn tie_reports_only_a_ttl_that_is_far_from_the_doubt_after_a_drift_or_a_jump() {
     for (step_ms, step_count, interval_ms) in
         [(1, 250, 60), (1, 400, 100), (300, 1, 8_000), (2, 200, 20), (1, 600, 60)]
     {
@@ -749,8 +853,22 @@ fn tie_reports_no_short_ttl_after_a_drift_or_a_jump() {
                 set_wall_clock_error(script, members[index], step * step_ms);
                 script.run_load(interval_ms);
             }
-            let reply = execute_lines(script, "PTTL {s}:k");
-            assert_eq!(reply, "TRYAGAIN", "{step_count} steps of {step_ms} ms, member {index}");
+            let doubt_ms = step_count * step_ms;
+            let ttl_ms: i64 = execute_lines(script, "PTTL {s}:k").parse().unwrap();
+            let expected = read_deadline(script) - get_time_ms(script) as i64;
+            assert!(
+                (expected - doubt_ms - 15..=expected + 15).contains(&ttl_ms),
+                "PTTL is {ttl_ms}; expected {expected}"
+            );
+            let lines = format!(
+                "SET {{s}}:near v PXAT {}\nPTTL {{s}}:near",
+                START_WALL_TIME + get_time_ms(script) + 6 * doubt_ms as u64 + 1_000
+            );
+            assert_eq!(
+                execute_lines(script, &lines),
+                "TRYAGAIN",
+                "{step_count} steps of {step_ms} ms, member {index}"
+            );
         }
     }
 }
@@ -760,7 +878,7 @@ fn status_is_unhealthy_exactly_while_a_primary_refuses_pttl() {
     run_unchecked_script(|script| {
         let machines = [&MANAGERS, &script.get_members()[2..]].concat();
         script.execute_command("SET {s}:k v PX 600000");
-        for (error_ms, has_disagreement) in [(-50, false), (-2_000, true), (0, false)] {
+        for (error_ms, has_disagreement) in [(-50, false), (120_000, true), (0, false)] {
             machines.iter().for_each(|&machine| set_wall_clock_error(script, machine, error_ms));
             // The warning must persist, and end, in an idle cluster too.
             if error_ms != 0 {
@@ -791,15 +909,8 @@ fn assert_ttl_after_consecutive_steps(downtime_ms: u64) {
 }
 
 #[test]
-fn ttl_is_reported_after_consecutive_steps_of_all_clocks_once_a_failed_server_has_returned() {
-    assert_ttl_after_consecutive_steps(10_000);
-}
-
-/// The readings equal those of wrong clocks beside a failed server that has the only correct one.
-#[test]
-#[should_panic(expected = "PTTL is TRYAGAIN")]
-fn known_issue_consecutive_steps_of_all_clocks_fail_pttl_while_a_server_is_down() {
-    assert_ttl_after_consecutive_steps(60_000);
+fn ttl_is_reported_after_consecutive_steps_of_all_clocks_whether_a_failed_server_returns_or_not() {
+    [10_000, 60_000].into_iter().for_each(assert_ttl_after_consecutive_steps);
 }
 
 #[test]
@@ -891,7 +1002,8 @@ fn time_of_an_idle_server_follows_a_stop_of_the_monotonic_clocks() {
         let session = script.open_session(members[0]);
         script.run_for(3_000);
         script.inject_fault(&[MANAGERS, members].concat(), FaultKind::Suspend, 5_000);
-        script.run_for(8_000);
+        // The stop is doubted for its length.
+        script.run_for(10_500);
         script.send_lines(session, "TIME");
         let Reply::Array(time) = script.read_session_reply(session) else { panic!("TIME returned no array") };
         let Reply::Text(seconds) = &time[0] else { panic!("TIME returned {time:?}") };

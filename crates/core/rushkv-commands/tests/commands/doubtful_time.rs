@@ -1,0 +1,83 @@
+//! Requests while the true time may be anywhere from 1,000 to 5,000. An empty reply means that the request waits.
+
+use rushkv_commands::Watch;
+use rushkv_types::Version;
+
+use crate::partition::Partition;
+
+/// Returns a partition whose deadlines are before, in, just after and far after the doubt.
+fn create_partition() -> Partition {
+    let mut partition = Partition::default();
+    for line in
+        ["SET past v PXAT 1000", "SET doubtful v PXAT 5000", "SET near v PXAT 5001", "SET far v PXAT 45000"]
+    {
+        partition.run_line(line);
+    }
+    partition.check_script(&[("RPUSH list a", ":1"), ("PEXPIREAT list 1001", ":1"), ("SET plain v", "+OK")]);
+    (partition.now, partition.latest_wall_time) = (1_000, 5_000);
+    partition
+}
+
+#[test]
+fn request_that_depends_on_the_doubt_has_no_reply_and_no_effect() {
+    for line in [
+        "GET doubtful",
+        "EXISTS plain doubtful",
+        "DEL plain doubtful",
+        "APPEND doubtful x",
+        "PERSIST doubtful",
+        "SET doubtful w NX",
+        "SET doubtful w KEEPTTL",
+        "SET doubtful w GET",
+        "RENAME doubtful other",
+        "RKV.VERSION doubtful",
+        "RKV.ONCE doubtful id APPEND doubtful x",
+        "LPOP list",
+        "BLPOP list 0",
+        "EVAL redis.call([[SET]],[[{doubtful}:a]],1);pcall(redis.pcall,[[GET]],KEYS[1]) 1 doubtful",
+        "PTTL near",
+        "SET other v PX 39999",
+        "PEXPIRE plain 39999",
+        "GETEX plain EX 39",
+        "PEXPIRE far 42000 GT",
+    ] {
+        let mut partition = create_partition();
+        assert_eq!(partition.run_line(line), "", "{line}");
+        assert!(partition.mutations.is_empty(), "{line}");
+    }
+}
+
+#[test]
+fn request_that_is_far_from_the_doubt_is_answered() {
+    for (line, expected) in [
+        ("EXISTS past", ":0"),
+        ("EXISTS near far plain", ":3"),
+        ("PEXPIRETIME near", ":5001"),
+        ("PTTL far", ":40000"),
+        ("SET doubtful w", "+OK"),
+        ("MSET doubtful w list w", "+OK"),
+        ("SET other v PX 40000", "+OK"),
+        ("SET other v PXAT 3000", "+OK"),
+        ("PEXPIRE absent 10", ":0"),
+        ("PEXPIRE plain 0", ":1"),
+        ("RKV.ONCE n id INCR n", ":1"),
+    ] {
+        assert_eq!(create_partition().run_line(line), expected, "{line}");
+    }
+}
+
+#[test]
+fn long_ttl_waits_while_the_doubt_is_new() {
+    let mut partition = create_partition();
+    partition.is_doubt_new = true;
+    partition.check_script(&[("PTTL far", ""), ("SET other v EX 3600", ""), ("EXISTS far", ":1")]);
+}
+
+#[test]
+fn transaction_waits_for_a_watched_key_whose_deadline_is_doubtful() {
+    let mut partition = create_partition();
+    let watch = Watch { key: b"doubtful", key_version: Version(2), partition_version: partition.version };
+    assert_eq!(partition.run_lines(&["INCR n"], &[watch]), "");
+    partition.latest_wall_time = partition.now;
+    assert_eq!(partition.run_lines(&["INCR n"], &[watch]), "*1 :1");
+}
