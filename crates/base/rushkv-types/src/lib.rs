@@ -13,6 +13,7 @@ mod progress;
 mod random;
 mod slot;
 pub mod storage;
+pub mod superseded;
 pub mod survey;
 mod time;
 mod turn_share;

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use crate::extension::{Extension, Extensions};
 use crate::frame::FrameError;
 use crate::history::{AwaitedRevision, HistoryPoint, MapHistory};
+use crate::superseded::RecoveryPoints;
 use crate::{Address, ClusterVersions, EntryId, Epoch, FeatureVersion, Member, PartitionId, StoreId};
 
 /// The number of members of a healthy partition.
@@ -236,7 +237,9 @@ impl ClusterMap {
         ClusterVersions::read_from(extensions)?;
         extensions.get::<MapHistory>()?;
         extensions.get::<AwaitedRevision>()?;
-        Ok(extensions.get::<ConfigurationExtensions>()?.unwrap_or_default().0)
+        let configurations = extensions.get::<ConfigurationExtensions>()?.unwrap_or_default().0;
+        configurations.values().try_for_each(|extensions| extensions.get::<RecoveryPoints>().map(drop))?;
+        Ok(configurations)
     }
 
     /// Returns the prepared and the active feature version.

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use crate::ReplicaId;
+use crate::{ReplicaId, Version};
 
 /// The reason why a storage operation failed.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -174,6 +174,11 @@ pub fn get_replica_prefix(replica: ReplicaId) -> [u8; REPLICA_PREFIX_BYTES] {
 pub fn get_replica_range(replica: ReplicaId) -> Range<Vec<u8>> {
     let prefix = get_replica_prefix(replica);
     prefix.to_vec()..[&prefix[..], &[0xff]].concat()
+}
+
+/// Returns the engine key of the entry at `version` of a superseded log. Its value is the payload.
+pub fn build_entry_key(replica: ReplicaId, version: Version) -> Vec<u8> {
+    [&get_replica_prefix(replica)[..], &version.0.to_be_bytes()].concat()
 }
 
 /// The smallest first byte of a payload that the next entry continues.

@@ -12,8 +12,9 @@ use rushkv_resp::encode_request;
 use crate::collection::{MEMBERS_START, SCORES_START, decode_member_element};
 use crate::{DecodeError, Header, ObjectType};
 
-/// The names of all commands that an export contains.
-pub const EXPORT_COMMAND_NAMES: [&str; 6] = ["set", "hset", "sadd", "zadd", "rpush", "pexpireat"];
+/// The names of all commands that an export contains. Only that of a log deletes anything.
+pub const EXPORT_COMMAND_NAMES: [&str; 10] =
+    ["set", "hset", "sadd", "zadd", "rpush", "pexpireat", "del", "hdel", "srem", "zrem"];
 
 /// The range of the elements that hold each member of a collection once.
 pub const MEMBER_ELEMENTS: std::ops::Range<&[u8]> = MEMBERS_START..SCORES_START;
@@ -55,4 +56,24 @@ pub fn export_header(output: &mut Vec<u8>, key: &[u8], header: &Header<'_>) {
         (_, Some(time)) => encode_request(output, &[b"PEXPIREAT", key, time]),
         (_, None) => {}
     }
+}
+
+/// Appends the command that deletes `elements`, which are in [`MEMBER_ELEMENTS`], from `key`. A list has none, because
+/// the index of an element depends on the rest of the list.
+pub fn export_member_deletions(
+    output: &mut Vec<u8>,
+    key: &[u8],
+    object_type: ObjectType,
+    elements: &[&[u8]],
+) -> Result<(), DecodeError> {
+    let name: &[u8] = match object_type {
+        ObjectType::String | ObjectType::List => return Ok(()),
+        ObjectType::Hash => b"HDEL",
+        ObjectType::Set => b"SREM",
+        ObjectType::SortedSet => b"ZREM",
+    };
+    let members = elements.iter().map(|element| Some(decode_member_element(element, &[])?.name));
+    let members = members.collect::<Option<Vec<_>>>().ok_or(DecodeError)?;
+    encode_request(output, &[&[name, key], &members[..]].concat());
+    Ok(())
 }

@@ -46,7 +46,9 @@ pub use execute::{
     ClearAdmission, Outcome, Request, RequestBody, RequestOptions, Watch, admit_clear,
     execute_keyless_command, execute_queued_command, execute_request, is_transaction_delimiter, split_steps,
 };
-pub use export::{EXPORT_COMMAND_NAMES, MEMBER_ELEMENTS, export_header, export_members};
+pub use export::{
+    EXPORT_COMMAND_NAMES, MEMBER_ELEMENTS, export_header, export_member_deletions, export_members,
+};
 pub use glob::{match_glob, match_glob_until};
 pub use handlers::blocking::{BlockingCondition, BlockingMode};
 pub use handlers::dump::check_value_sizes;

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use rushkv_placement::Availability;
 use rushkv_types::control::{Heartbeat, LogDetails, LogSuffix, ReplicaPosition, StoreReport};
+use rushkv_types::superseded::{SupersededReplica, SupersededReplicas};
 use rushkv_types::{ClusterMap, Duration, EntryId, Instant, Member, PartitionId, StoreId};
 
 use crate::ManagerSettings;
@@ -57,6 +58,7 @@ struct StoreActivity {
     /// Some primary of the store has no working backup.
     is_blocked: bool,
     report: Arc<StoreReport>,
+    superseded: Arc<[SupersededReplica]>,
     backup_read_rate: u32,
     has_clock_disagreement: bool,
     /// Sorted by partition.
@@ -93,6 +95,8 @@ pub struct StoreView {
     /// The store has a damaged table, and its process waits for the release.
     pub is_quarantined: bool,
     pub report: Arc<StoreReport>,
+    /// The superseded replicas in the latest report.
+    pub superseded: Arc<[SupersededReplica]>,
     /// See [`Heartbeat::backup_read_rate`]. It is 0 unless the store is up.
     pub backup_read_rate: u32,
     /// See [`Heartbeat::has_clock_disagreement`]. It is false unless the store is up.
@@ -235,6 +239,9 @@ impl Liveness {
             let report = Arc::new(report);
             activity.report_sent_at = heartbeat.sent_at;
             activity.report = report.clone();
+            if let Ok(superseded) = heartbeat.extensions.get::<SupersededReplicas>() {
+                activity.superseded = superseded.unwrap_or_default().0.into();
+            }
             if is_full_interval {
                 activity.backup_read_rate = heartbeat.backup_read_rate;
             }
@@ -481,6 +488,7 @@ impl Liveness {
                     backup_read_rate: if is_up { activity.backup_read_rate } else { 0 },
                     has_clock_disagreement: is_up && activity.has_clock_disagreement,
                     report,
+                    superseded: activity.superseded.clone(),
                     positions,
                     log_details: activity.log_details.clone(),
                     log_suffixes: activity.log_suffixes.clone(),

@@ -48,4 +48,5 @@ pub use storage::quarantine::{
 };
 pub use storage::recovery::{RecoveredStore, read_store};
 pub use storage::salvage::discard_incomplete_replicas;
+pub use storage::superseded::SUPERSEDED_MARKER;
 pub use version_audit::{find_newer_message, find_newer_record};

@@ -78,7 +78,7 @@ impl<'a> SortedWrites<'a> {
         })
     }
 
-    fn iter_changes(&self, writes: &[KeyWrite<'a>]) -> impl DoubleEndedIterator<Item = &Change<'a>> {
+    pub fn iter_changes(&self, writes: &[KeyWrite<'a>]) -> impl DoubleEndedIterator<Item = &Change<'a>> {
         writes.iter().flat_map(|write| &self.changes[write.changes.clone()])
     }
 
@@ -146,18 +146,7 @@ fn apply_elements<'a>(
     writer: &mut PartWriter<'_>,
 ) -> StorageResult<()> {
     let stored_keys;
-    let (mut elements, mut is_cleared) = (Vec::new(), false);
-    for change in changes {
-        match *change {
-            Change::PutHeader(_) | Change::DeleteHeader => {}
-            Change::PutElement { element, value } => elements.push((element, Some(value))),
-            Change::DeleteElement { element } => elements.push((element, None)),
-            Change::ClearElements { .. } => {
-                elements.clear();
-                is_cleared = true;
-            }
-        }
-    }
+    let (mut elements, is_cleared) = collect_element_writes(changes);
     if is_cleared && !is_range_deleted {
         stored_keys = list_point_deletions(engine, prefix, &mut writer.tombstone_budget_bytes)?;
         match &stored_keys {
@@ -171,10 +160,29 @@ fn apply_elements<'a>(
     Ok(())
 }
 
-type ElementWrite<'a> = (&'a [u8], Option<&'a [u8]>);
+pub(crate) type ElementWrite<'a> = (&'a [u8], Option<&'a [u8]>);
+
+/// Returns the writes of elements after the last deletion of all elements, and whether `changes` have one.
+pub(crate) fn collect_element_writes<'a: 'b, 'b>(
+    changes: impl Iterator<Item = &'b Change<'a>>,
+) -> (Vec<ElementWrite<'a>>, bool) {
+    let (mut elements, mut is_cleared) = (Vec::new(), false);
+    for change in changes {
+        match *change {
+            Change::PutHeader(_) | Change::DeleteHeader => {}
+            Change::PutElement { element, value } => elements.push((element, Some(value))),
+            Change::DeleteElement { element } => elements.push((element, None)),
+            Change::ClearElements { .. } => {
+                elements.clear();
+                is_cleared = true;
+            }
+        }
+    }
+    (elements, is_cleared)
+}
 
 /// Sorts `elements`, which are in version order, by key and keeps the last write of each.
-fn keep_last_writes(mut elements: Vec<ElementWrite<'_>>) -> Vec<ElementWrite<'_>> {
+pub(crate) fn keep_last_writes(mut elements: Vec<ElementWrite<'_>>) -> Vec<ElementWrite<'_>> {
     elements.sort_by_key(|&(key, _)| key);
     elements.dedup_by(|later, kept| {
         let is_duplicate = later.0 == kept.0;

@@ -32,6 +32,7 @@ mod job_memory;
 mod layout;
 mod load;
 mod load_memory;
+mod log_export;
 mod memory_engine;
 mod object;
 mod overlay;
@@ -52,6 +53,7 @@ pub use api::{
 };
 pub use apply::apply_payloads;
 pub use export::ExportCursor;
+pub use log_export::export_log;
 pub use memory_engine::MemoryEngine;
 pub use payload::iter_entry_mutations;
 pub use store::{PREFETCH_KEYS, Store, compute_untouched_time, iter_written_keys};

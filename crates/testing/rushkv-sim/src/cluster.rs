@@ -25,7 +25,7 @@ pub enum ClusterNode {
 }
 
 /// Which members' synced data a server's disk still holds.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct DiskLineage {
     /// The store on the disk, once a server has opened it.
     pub store: Option<StoreId>,

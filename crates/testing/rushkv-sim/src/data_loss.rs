@@ -82,6 +82,7 @@ impl Simulation {
             result = self.execute_admin_request(&preview)?;
         }
         if let Ok(AdminReply::Recovery { plan: Some(plan), .. }) = result {
+            partitions.iter().for_each(|&partition| self.record_held_writes(partition));
             result = self.execute_admin_request(&AdminRequest::ConfirmRecovery { partitions, plan })?;
         }
         for server in removed_servers {

@@ -26,6 +26,7 @@ mod phases;
 pub mod plan;
 mod repair;
 pub mod report;
+mod retention;
 #[allow(clippy::disallowed_types, clippy::disallowed_methods, reason = "it runs outside the simulation")]
 mod runner;
 pub mod scenarios;

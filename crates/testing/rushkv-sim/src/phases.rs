@@ -95,6 +95,7 @@ impl Simulation {
             self.finish_upgrade()?;
         }
         self.wait_for_host_spread(&plan.topology)?;
+        self.check_retention()?;
         self.read_all_keys()?;
         self.check_client_history(plan)
     }

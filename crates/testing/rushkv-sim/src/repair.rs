@@ -4,12 +4,14 @@
 //! to serve. `admin recover --accept-data-loss` may lose only the entries after the last one that it announces.
 
 use rushkv_manager::admin::{AdminReply, AdminRequest, PartitionRecovery};
+use rushkv_replication::SUPERSEDED_MARKER;
 use rushkv_types::PartitionId;
 
+use crate::cluster::ClusterNode;
 use crate::driver::{SECOND, Time};
 use crate::oracles::CommittedEntry;
 use crate::phases::CONVERGENCE_DEADLINE;
-use crate::plan::Plan;
+use crate::plan::{Outage, OutageKind, Plan, StopKind, Target};
 use crate::report::{Violation, ViolationKind};
 use crate::simulation::Simulation;
 
@@ -44,6 +46,7 @@ impl Simulation {
             if violation.kind != ViolationKind::Convergence || self.world.now >= deadline {
                 return Err(violation);
             }
+            self.discard_quarantined_replicas();
             let partitions = self.list_stuck_partitions()?;
             if !partitions.is_empty() {
                 self.check_client_history(plan)?;
@@ -68,6 +71,22 @@ impl Simulation {
         let (injector, scope) = self.get_injector();
         let partitions = partitions.iter().map(|recovery| recovery.partition);
         Ok(partitions.filter(|&partition| !injector.is_recoverable(&scope, partition)).collect())
+    }
+
+    /// Lets each damaged store be emptied although it has superseded replicas, as its log advises.
+    fn discard_quarantined_replicas(&mut self) {
+        for machine in self.cluster.get_servers() {
+            let disk = self.world.machines[machine].device.get_storage().disk;
+            if matches!(self.cluster.nodes[machine], Some(ClusterNode::Quarantine(_)))
+                && disk.remove_file(SUPERSEDED_MARKER).and_then(|()| disk.sync_directory()).is_ok()
+            {
+                let target = Target::Server(machine - self.cluster.get_servers().start);
+                let (injector, mut scope) = self.get_injector();
+                injector
+                    .begin_outages(&mut scope, &[Outage { target, kind: OutageKind::Stop(StopKind::Crash) }]);
+                self.injector.end_outages(&mut self.world);
+            }
+        }
     }
 
     /// Stops the servers with a damaged table for the duration of a recovery, as the refusal of `admin recover` advises.

@@ -10,6 +10,7 @@ use crate::faults::{Injector, Scope};
 use crate::oracles::Oracles;
 use crate::plan::{Benchmark, Plan};
 use crate::report::{Violation, ViolationKind};
+use crate::retention::HeldWrites;
 use crate::trace::{Recorder, Recording, Trace};
 use crate::turn_pool::TurnPool;
 use crate::upgrade::VersionOracle;
@@ -46,6 +47,7 @@ pub struct Simulation {
     pub open_loop: Option<OpenLoopLoad>,
     /// The operator is running a recovery that accepts data loss.
     pub(crate) is_data_loss_permitted: bool,
+    pub(crate) held_writes: Vec<HeldWrites>,
     /// The administrator's client.
     pub operator: Operator,
     pub(crate) oracles: Oracles,
@@ -87,6 +89,7 @@ impl Simulation {
             operator: Operator::new(machine_count + client_count),
             open_loop: None,
             is_data_loss_permitted: false,
+            held_writes: Vec::new(),
             oracles: Oracles::new(plan, machine_count),
             version_oracle: plan.has_upgrade.then(|| VersionOracle::new(&mut world)),
             // Recorded lines need the order of one thread.

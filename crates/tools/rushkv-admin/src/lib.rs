@@ -119,6 +119,11 @@ enum AdminCommand {
     },
     /// Writes a backup of the running cluster, consistent per partition, to a new or empty directory.
     Backup(rushkv_backup::BackupOptions),
+    /// Lists, exports or discards the replicas that servers keep because their partitions have continued without them.
+    Superseded {
+        #[command(subcommand)]
+        action: Option<rushkv_backup::SupersededAction>,
+    },
     /// Checks a backup, then writes it to an empty cluster of any size.
     Restore {
         #[command(flatten)]
@@ -163,6 +168,10 @@ async fn run_subcommand(client: &AdminClient, command: AdminCommand, is_json: bo
         }
         AdminCommand::Backup(options) => {
             return rushkv_backup::create_backup(client, &options, is_json).await;
+        }
+        AdminCommand::Superseded { action } => {
+            let action = action.unwrap_or(rushkv_backup::SupersededAction::List);
+            return rushkv_backup::run_superseded(client, action, is_json).await;
         }
         AdminCommand::Restore { options, .. } => {
             return rushkv_backup::restore_backup(client, &options, is_json).await;

@@ -1,7 +1,7 @@
 //! `admin status`: a summary that fits one screen at any cluster size.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::{self, Write};
 
 use rushkv_cli_support::size::format_bytes;
@@ -87,6 +87,11 @@ fn write_summary(text: &mut String, status: &ClusterStatus) -> fmt::Result {
     describe_postponement(status)
         .iter()
         .try_for_each(|postponement| writeln!(text, "            {postponement}"))?;
+    if !status.superseded.is_empty() {
+        let partitions = BTreeSet::from_iter(status.superseded.iter().map(|replica| replica.partition));
+        let partitions = format_partitions(&Vec::from_iter(partitions.iter().copied()), partitions.len());
+        writeln!(text, "Superseded  {} replicas of {partitions}", status.superseded.len())?;
+    }
     let counters = status.counters;
     writeln!(
         text,

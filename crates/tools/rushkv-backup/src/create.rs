@@ -19,7 +19,7 @@ use super::{BackupOptions, print_summary};
 
 /// How long a partition may be unavailable.
 pub(super) const RETRY_TIMEOUT: Duration = Duration::from_secs(60);
-const RETRY_INTERVAL: Duration = Duration::from_millis(50);
+pub(super) const RETRY_INTERVAL: Duration = Duration::from_millis(50);
 /// A server closes an export after 60 s without a request, which a low `--max-rate` can exceed.
 const TOUCH_INTERVAL: Duration = Duration::from_secs(5);
 /// How often the transfer of one partition may be interrupted.
@@ -36,12 +36,7 @@ pub async fn create_backup(
     let status = client.fetch_status().await?;
     let partition_count = status.partitions.len() as u32;
     ensure!(partition_count > 0, "the cluster has no partitions yet");
-    DirBuilder::new()
-        .recursive(true)
-        .mode(0o700)
-        .create(directory)
-        .with_context(|| format!("cannot create {}", directory.display()))?;
-    ensure!(directory.read_dir()?.next().is_none(), "{} is not empty", directory.display());
+    create_empty_directory(directory)?;
 
     let client = client.add_serving_servers(&status);
     let create_source = || Source::new(client.get_config().clone());
@@ -75,9 +70,20 @@ pub async fn create_backup(
     print_summary("wrote", directory, &manifest, is_json)
 }
 
+/// Creates `directory` for this user only, or fails if it exists and is not empty.
+pub(super) fn create_empty_directory(directory: &Path) -> anyhow::Result<()> {
+    DirBuilder::new()
+        .recursive(true)
+        .mode(0o700)
+        .create(directory)
+        .with_context(|| format!("cannot create {}", directory.display()))?;
+    ensure!(directory.read_dir()?.next().is_none(), "{} is not empty", directory.display());
+    Ok(())
+}
+
 /// Creates the file of partition 0 in `directory`, which only one of several concurrent backups can do. A backup that
 /// fails before this call leaves `directory` empty, so that it can be repeated.
-fn claim_directory(directory: &Path) -> anyhow::Result<()> {
+pub(super) fn claim_directory(directory: &Path) -> anyhow::Result<()> {
     let path = build_partition_path(directory, PartitionId(0));
     match File::create_new(&path) {
         Err(error) if error.kind() == ErrorKind::AlreadyExists => {
@@ -88,18 +94,18 @@ fn claim_directory(directory: &Path) -> anyhow::Result<()> {
 }
 
 /// One worker's connections to the cluster.
-struct Source {
+pub(super) struct Source {
     client: AdminClient,
     /// The server that answered last, or `None` after a failure.
-    address: Option<String>,
+    pub address: Option<String>,
 }
 
 impl Source {
-    fn new(config: ClientConfig) -> Self {
+    pub fn new(config: ClientConfig) -> Self {
         Self { client: AdminClient::new(config), address: None }
     }
 
-    async fn execute_command(&mut self, arguments: &[&str]) -> std::io::Result<Reply<'static>> {
+    pub async fn execute_command(&mut self, arguments: &[&str]) -> std::io::Result<Reply<'static>> {
         let address = match self.address.take() {
             Some(address) => address,
             None => self.client.find_reachable_server().await?,
@@ -151,6 +157,18 @@ impl Source {
     ) -> anyhow::Result<anyhow::Result<PartitionRecord>> {
         let arguments = ["RKV.EXPORT", "OPEN", &partition.to_string(), &min_version.to_string()];
         let reply = self.execute_on_primary(&arguments).await?;
+        self.save_export(workers, partition, &reply, min_version, path).await
+    }
+
+    /// Like [`Self::save_partition`], for the export that the last server has opened with `reply`.
+    pub async fn save_export(
+        &mut self,
+        workers: &Workers,
+        partition: PartitionId,
+        reply: &Reply<'_>,
+        min_version: Version,
+        path: &Path,
+    ) -> anyhow::Result<anyhow::Result<PartitionRecord>> {
         let Some([id, version]) = reply.as_array() else { bail!("unexpected reply {reply:?}") };
         let (id, version) = (decode_unsigned(id)?.to_string(), Version(decode_unsigned(version)?));
         ensure!(
@@ -220,7 +238,7 @@ struct Chunk {
     is_last: bool,
 }
 
-fn decode_unsigned(reply: &Reply<'_>) -> anyhow::Result<u64> {
+pub(super) fn decode_unsigned(reply: &Reply<'_>) -> anyhow::Result<u64> {
     let value = reply.as_integer().and_then(|value| value.try_into().ok());
     value.with_context(|| format!("expected an unsigned integer, received {reply:?}"))
 }

@@ -1,4 +1,4 @@
-//! `admin backup` and `admin restore`.
+//! `admin backup`, `admin restore` and `admin superseded`.
 //!
 //! A backup holds commands rather than engine records, so it depends neither on the storage format nor on the
 //! number of partitions. Worker threads process one partition each, with blocking file I/O.
@@ -9,6 +9,7 @@ extern crate rushkv_cli_support;
 mod create;
 mod format;
 mod restore;
+mod superseded;
 mod workers;
 
 use std::num::NonZeroU8;
@@ -19,6 +20,7 @@ pub use restore::{check_backup, restore_backup};
 use rushkv_cli_support::output::write_output;
 use rushkv_cli_support::size::format_bytes;
 use rushkv_cli_support::size::parse_rate;
+pub use superseded::{SupersededAction, run_superseded};
 
 use self::format::Manifest;
 

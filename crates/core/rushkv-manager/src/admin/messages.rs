@@ -5,6 +5,7 @@
 
 use std::collections::BTreeSet;
 
+use rushkv_types::superseded::SupersessionReason;
 use rushkv_types::{Address, Epoch, FeatureVersion, PartitionId, Version, WallTime};
 use serde::{Deserialize, Serialize};
 
@@ -161,6 +162,9 @@ pub struct ClusterStatus {
     pub servers: Vec<ServerStatus>,
     /// Every partition.
     pub partitions: Vec<PartitionStatus>,
+    /// The superseded replicas that servers have reported to this leader.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub superseded: Vec<SupersededStatus>,
     /// The latest reconfigurations, oldest first.
     pub events: Vec<ClusterEvent>,
 }
@@ -259,6 +263,27 @@ pub struct PartitionStatus {
     /// What is wrong and what to do about it. Absent for a healthy partition.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub problem: Option<String>,
+}
+
+/// One [`rushkv_types::superseded::SupersededReplica`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SupersededStatus {
+    /// The store id and the replica id, joined by a hyphen.
+    pub id: String,
+    /// The client address of its server.
+    pub server: Address,
+    /// The partition.
+    pub partition: PartitionId,
+    /// The cause.
+    pub reason: SupersessionReason,
+    /// If present, it has only the writes after this version.
+    pub log_start: Option<Version>,
+    /// The last version that it includes.
+    pub last_version: Version,
+    /// The epoch of that version.
+    pub last_epoch: Epoch,
+    /// Its writes were not known to be committed.
+    pub is_unconfirmed: bool,
 }
 
 /// One snapshot in progress.

@@ -9,6 +9,7 @@ mod progress;
 mod requests;
 mod space;
 mod status;
+mod superseded;
 mod upgrade;
 
 use rushkv_types::SLOT_COUNT;
@@ -20,7 +21,7 @@ pub(crate) use leaderless::LeaderlessHandler;
 pub(crate) use managers::ManagerProbe;
 pub use messages::{
     AdminReply, AdminRequest, ClusterEvent, ClusterStatus, CopyStatus, Counters, ManagerStatus,
-    PartitionRecovery, PartitionStatus, PlannedMove, RebuildOptions, ServerStatus,
+    PartitionRecovery, PartitionStatus, PlannedMove, RebuildOptions, ServerStatus, SupersededStatus,
 };
 pub(crate) use progress::LearnerProgress;
 pub(crate) use requests::PendingRequests;

@@ -9,6 +9,7 @@ use rushkv_types::{Address, Instant, REPLICA_COUNT, StoreRecord, StoreState};
 use super::forced_recovery::{MISSING_PLAN_MESSAGE, confirm_recovery, preview_recovery};
 use super::managers::{confirm_manager_removal, describe_rebuild_refusal, plan_manager_removal};
 use super::status::{build_plan, build_status};
+use super::superseded::check_removal;
 use super::upgrade::{check_finalization, describe_finalization};
 use super::{AdminReply, AdminRequest, encode_reply_frame, parse_request};
 use crate::consensus::Consensus;
@@ -217,6 +218,7 @@ fn decide_request(view: &ClusterView, request: AdminRequest) -> Result<Decision,
                     "server {server} is up and has {replica_count} replicas; drain or stop it first"
                 ));
             }
+            check_removal(view, store)?;
             set_state(record, StoreState::Removed)
         }
         AdminRequest::Recover { accept_data_loss: true, .. } => return Err(MISSING_PLAN_MESSAGE.to_owned()),

@@ -9,6 +9,7 @@ use super::health::add_health;
 use super::managers::is_group_complete;
 use super::progress::PROGRESS_TIMEOUT;
 use super::space::{describe_exhausted_disks, has_full_disk, list_space_warnings};
+use super::superseded::{describe_superseded, list_superseded};
 use super::upgrade::add_versions;
 use super::{
     AdminReply, ClusterStatus, CopyStatus, ManagerStatus, PartitionStatus, PlannedMove, ServerStatus,
@@ -40,6 +41,8 @@ pub fn build_status(
                 .to_owned(),
         );
     }
+    let superseded = list_superseded(view);
+    warnings.extend(describe_superseded(&superseded));
     warnings.extend(list_space_warnings(view));
     let initial_manager_count = state.initial_size.manager_count;
     if managers.len() < initial_manager_count as usize {
@@ -48,24 +51,7 @@ pub fn build_status(
             managers.len()
         ));
     }
-    for manager in managers.iter().filter(|manager| manager.state == "down") {
-        let address = &manager.address;
-        warnings.push(format!(
-            "manager {address} is down; start it, or start a replacement and `rushkv admin remove {address}`"
-        ));
-    }
-    for manager in managers.iter().filter(|manager| manager.state == "learner") {
-        warnings.push(format!(
-            "manager {} is joining; stop no other manager until it is a follower",
-            manager.address
-        ));
-    }
-    for manager in managers.iter().filter(|manager| manager.state == "stalled") {
-        warnings.push(format!(
-            "manager {} does not store new entries; check its disk and its network, and stop no other manager",
-            manager.address
-        ));
-    }
+    warnings.extend(managers.iter().filter_map(describe_manager_problem));
     let address_conflicts = list_address_conflicts(view);
     warnings.extend(
         [&view.history_warnings, &view.follower_warnings, &view.registration_warnings, &address_conflicts]
@@ -90,10 +76,21 @@ pub fn build_status(
         managers,
         servers: describe_servers(view, &partitions),
         partitions,
+        superseded,
         events: state.events.iter_events().cloned().collect(),
         ..ClusterStatus::default()
     };
     add_versions(view, add_health(view, &plan, status))
+}
+
+fn describe_manager_problem(ManagerStatus { address, state, .. }: &ManagerStatus) -> Option<String> {
+    let problem = match state.as_str() {
+        "down" => &format!("is down; start it, or start a replacement and `rushkv admin remove {address}`"),
+        "learner" => "is joining; stop no other manager until it is a follower",
+        "stalled" => "does not store new entries; check its disk and its network, and stop no other manager",
+        _ => return None,
+    };
+    Some(format!("manager {address} {problem}"))
 }
 
 /// Describes the moves that the planner would make, even while the balancer is paused.

@@ -92,7 +92,8 @@ impl ClusterState {
         if !self.is_recovery_applicable(&recovery) {
             return;
         }
-        let next = self.appoint_primary(&recovery);
+        let mut next = self.appoint_primary(&recovery);
+        self.add_recovery_points(&mut next, recovery.last_entry);
         self.counters.failovers += 1;
         effects.has_unannounced_primary = true;
         effects.event_names.push("manager_partition_recovered");
@@ -246,6 +247,7 @@ impl ClusterState {
             }
             self.assign_succession(&mut next);
         }
+        self.remove_recovery_points(&mut next);
         tracing::debug!(partition = partition.0, configuration = ?next, "{description}");
         self.events.record_event(description, Some(partition), effects);
         self.map.revision += 1;

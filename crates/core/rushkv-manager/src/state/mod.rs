@@ -11,6 +11,7 @@ pub mod format1;
 mod history;
 mod managers;
 mod rebuild;
+mod recovery_points;
 mod stores;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};

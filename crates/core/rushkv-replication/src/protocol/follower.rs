@@ -126,7 +126,7 @@ impl Follower {
     #[inline]
     pub fn send_acknowledgement(&self, state: &ReplicaState, context: &mut Context) {
         let Some(matched_version) = self.matched_version else { return };
-        if context.checkpoint.has_unbounded_damage || state.is_attaching {
+        if context.checkpoint.has_unbounded_damage || state.is_attaching || state.divergence.is_some() {
             return;
         }
         let acknowledgement = Acknowledgement {
@@ -190,7 +190,10 @@ impl Follower {
             && peer.health == Health::Unreachable
             && (context.copies.chunk_times.get(&peer.member.store))
                 .is_some_and(|&time| now - time <= timeouts.takeover_delay);
-        let is_eligible = health.failure.is_none() && !health.is_stopping && !is_receiving_chunks;
+        let is_eligible = health.failure.is_none()
+            && !health.is_stopping
+            && !is_receiving_chunks
+            && state.divergence.is_none();
         let describe_view = |succession_index| BackupView {
             primary_health: peer.health,
             is_primary_stuck: peer.monitor.report.is_unfit || peer.monitor.report.is_isolated,

@@ -60,6 +60,7 @@ impl ReplicaState {
     pub fn adopt_history(&mut self, context: &mut Context, entry: EntryId) {
         let configuration = self.get_configuration(context);
         if self.is_obsolete(context)
+            && self.divergence.is_none()
             && !self.is_log_replica()
             && configuration.log_replicas.contains(&configuration.primary.store)
             && entry.version >= self.commit_version
@@ -107,6 +108,12 @@ impl Follower {
             if self.succession_index.is_some() || state.applied_version != state.applying_version {
                 return;
             }
+            if state.is_obsolete(context) && context.can_supersede_replicas() {
+                let (id, recovery_epoch) =
+                    (context.allocate_replica_id(), state.get_configuration(context).recovery_epoch);
+                state.install_state(context, id, EntryId::default(), recovery_epoch);
+                self.matched_version = None;
+            }
             // The new log replaces the committed entries, so the engine stores them first. A forced recovery may need them.
             if state.log_start.is_none() && state.find_last_complete_version() > state.applied_version {
                 (state.is_dirty, context.checkpoint.is_requested) = (true, true);
@@ -116,6 +123,7 @@ impl Follower {
             context.count_event("replication_log_replica_started");
             let stored_entry =
                 state.log.get_id(state.applied_version).expect("the applied entry is in the log");
+            state.keep_abandoned_tail(context);
             state.log_start.get_or_insert(LogStart { stored_entry });
             state.restart_log(context, base);
             state.request_tick(context);

@@ -33,5 +33,6 @@ pub(crate) mod replica;
 pub(crate) mod roles;
 pub(crate) mod state;
 mod succession;
+mod supersession;
 mod unacknowledged;
 pub(crate) mod validation;

@@ -1,5 +1,6 @@
 //! Role changes: bringing each replica in line with the configuration in the map.
 
+use rushkv_types::superseded::SupersessionReason;
 use rushkv_types::{Configuration, Instant, Member, REPLICA_COUNT, Version};
 
 use super::context::Context;
@@ -32,6 +33,9 @@ impl Replica {
         let has_new_epoch = std::mem::replace(&mut state.epoch, configuration.epoch) != configuration.epoch;
         state.primary_epoch = configuration.primary_epoch;
         state.proposal.take_if(|_| has_new_epoch);
+        if configuration.primary != member {
+            state.check_recovery_points(context);
+        }
         if !state.is_full_member(context) {
             state.close_cache(context);
         }
@@ -106,12 +110,19 @@ impl Replica {
 impl Primary {
     fn start_tenure(state: &mut ReplicaState, context: &mut Context, configuration: &Configuration) -> Self {
         let (partition, recovery_epoch) = (state.partition, configuration.recovery_epoch);
+        // This log is the partition's history from here on, which repairs no differing data.
+        if state.recovery_epoch != recovery_epoch
+            || state.divergence != Some(SupersessionReason::DigestMismatch)
+        {
+            state.set_divergence(context, None);
+        }
         if std::mem::replace(&mut state.recovery_epoch, recovery_epoch) != recovery_epoch {
             if state.log_start.is_some() && configuration.log_replicas.contains(&context.member.store) {
                 // `LogRecord::Adopt` discards the log, so the catalog stores the epoch. An earlier crash leaves it obsolete.
                 context.checkpoint.is_requested = true;
             } else {
                 if let Some(start) = state.log_start.take() {
+                    state.keep_log(context, SupersessionReason::ForcedRecovery);
                     state.restart_log(context, start.stored_entry);
                 }
                 state.write_record(context, &LogRecord::Adopt { partition, recovery_epoch }, &[]);

@@ -2,6 +2,7 @@
 
 use rushkv_types::extension::Extensions;
 use rushkv_types::storage::is_continued_payload;
+use rushkv_types::superseded::SupersessionReason;
 use rushkv_types::{Configuration, EntryId, Epoch, Instant, PartitionId, ReplicaId, Version};
 
 use super::context::Context;
@@ -48,6 +49,8 @@ pub(crate) struct ReplicaState {
     pub recovery_epoch: Epoch,
     /// Stored with the catalog record, from feature version 1 on.
     pub extensions: Extensions,
+    /// Why the replica is known to differ from its partition. `extensions` has the same value.
+    pub divergence: Option<SupersessionReason>,
     /// The catalog record is out of date.
     pub is_dirty: bool,
     /// The epoch of the configuration that the role reflects.
@@ -80,10 +83,10 @@ impl ReplicaState {
         &context.map.partitions[self.partition]
     }
 
-    /// Returns whether this replica's history predates a recovery that accepted data loss.
+    /// Returns whether this replica's history predates a recovery that accepted data loss, or has diverged.
     #[inline]
     pub fn is_obsolete(&self, context: &Context) -> bool {
-        self.get_configuration(context).recovery_epoch > self.recovery_epoch
+        self.get_configuration(context).recovery_epoch > self.recovery_epoch || self.divergence.is_some()
     }
 
     /// Returns whether this incarnation is a member that has all the data of the partition. A configuration lists
@@ -121,11 +124,12 @@ impl ReplicaState {
         entry.version <= self.commit_version || self.log.get_id(entry.version) == Some(entry)
     }
 
-    /// Starts a new log at `applied` under the replica id `id`, and retires the previous id, if any.
+    /// Starts a new log at `applied` under the replica id `id`, and releases the previous data, if any.
     pub fn install_state(&mut self, context: &mut Context, id: ReplicaId, applied: EntryId, recovery: Epoch) {
         if self.log_generation != 0 {
-            context.checkpoint.retire_replica(self.id);
+            self.release_data(context);
         }
+        self.set_divergence(context, None);
         (self.id, self.recovery_epoch, self.log_start) = (id, recovery, None);
         self.restart_log(context, applied);
         let record =
@@ -159,6 +163,7 @@ impl ReplicaState {
         assert!(version >= self.commit_version, "partition {} truncates committed entries", self.partition);
         tracing::debug!(partition = self.partition.0, version = version.0, "truncating a divergent tail");
         context.count_event("replication_tail_truncated");
+        self.keep_abandoned_tail(context);
         self.log.truncate_after(version);
         self.durable_version = self.durable_version.min(version);
         self.log_generation = context.log.start_generation();

@@ -4,6 +4,7 @@
 
 use rushkv_types::EntryId;
 use rushkv_types::storage::StorageError;
+use rushkv_types::superseded::SupersessionReason;
 
 use super::context::Context;
 use super::messages::Message;
@@ -13,7 +14,7 @@ use crate::storage::entries::MAX_VERSION;
 impl Replica {
     /// Returns whether `message`, which carries this replica's `primary_epoch`, may be handled.
     #[inline]
-    pub fn check_message(&self, context: &mut Context, message: &Message<'_>) -> bool {
+    pub fn check_message(&mut self, context: &mut Context, message: &Message<'_>) -> bool {
         match (&self.role, message) {
             (Role::Primary(_), Message::Acknowledge(progress)) => {
                 progress.durable_version <= progress.matched_version
@@ -35,9 +36,9 @@ impl Replica {
         }
     }
 
-    /// Checks an entry of the primary. If it contradicts a committed one, the store goes out of service.
+    /// Checks an entry of the primary. If it contradicts a committed one, the replica has diverged.
     #[inline]
-    fn check_entry(&self, context: &mut Context, entry: EntryId) -> bool {
+    fn check_entry(&mut self, context: &mut Context, entry: EntryId) -> bool {
         if entry.version > self.state.commit_version {
             return entry.epoch <= self.state.primary_epoch && entry.version <= MAX_VERSION;
         }
@@ -49,6 +50,13 @@ impl Replica {
             "partition {} committed {committed:?}, but its primary has {entry:?}",
             self.state.partition
         );
+        if context.can_supersede_replicas() {
+            tracing::error!("{message}");
+            self.state.mark_diverged(context, SupersessionReason::ConflictingEntry);
+            return true;
+        }
+        let message =
+            format!("{message}; keep this data directory, which may have the only copy of those writes");
         context.fail_store(StorageError::Corrupt(message));
         false
     }

@@ -100,6 +100,7 @@ impl Replicator {
             map: context.log.map.capture_update(&context.map),
             extensions: state.extensions.clone(),
             updates,
+            superseded: std::mem::take(&mut state.superseded),
             retired: std::mem::take(&mut state.retired),
             tombstone_budget_bytes,
         })
@@ -203,6 +204,7 @@ impl Replicator {
                 context.notify_server(Notification::Persisted { partition, version });
             }
         }
+        self.update_superseded(&checkpoint);
         self.trim_entries();
         // The checkpoint now holds the last reference to most entries, and freeing them takes time.
         self.context.submit_job(JobLane::Bulk, move |_| {

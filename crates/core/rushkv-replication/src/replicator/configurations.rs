@@ -31,7 +31,7 @@ impl Replicator {
             if !is_involved && is_fully_replicated(context, &configuration) {
                 tracing::debug!(partition = partition.0, "dropping the replica");
                 context.count_event("replication_replica_dropped");
-                context.checkpoint.retire_replica(replica.state.id);
+                replica.state.release_data(context);
                 self.replicas.remove_replica(partition);
             }
         }

@@ -11,6 +11,7 @@ use crate::jobs::Completion;
 use crate::protocol::context::Context;
 use crate::storage::catalog::UNKNOWN_INCARNATION;
 use crate::storage::recovery::RecoveredStore;
+use crate::storage::superseded::SUPERSEDED_MARKER;
 
 const DROPPED_TAIL_MARKER: &str = "dropped-tail";
 const LOST_RECORDS_MARKER: &str = "lost-records";
@@ -22,6 +23,8 @@ pub(crate) struct LogMarkers {
     pub has_dropped_tail: bool,
     /// Synced records were lost.
     pub has_lost_records: bool,
+    /// The store has a superseded replica that is not just an unconfirmed tail.
+    has_superseded_replicas: bool,
     /// In the latest map, some partition has fewer than two remaining members.
     pub has_lost_members: bool,
 }
@@ -43,6 +46,7 @@ impl LogMarkers {
         Ok(Self {
             has_dropped_tail: open_marker(DROPPED_TAIL_MARKER, recovered.has_dropped_tail)?,
             has_lost_records: open_marker(LOST_RECORDS_MARKER, is_damaged)?,
+            has_superseded_replicas: open_marker(SUPERSEDED_MARKER, false)?,
             has_lost_members: open_marker(LOST_MEMBERS_MARKER, false)?,
         })
     }
@@ -58,6 +62,14 @@ impl LogMarkers {
         };
         if std::mem::replace(&mut self.has_lost_members, has_lost_members) != has_lost_members {
             store_marker(context, LOST_MEMBERS_MARKER, has_lost_members);
+        }
+    }
+
+    /// Creates or removes [`SUPERSEDED_MARKER`], to match the stored superseded replicas.
+    pub fn update_superseded_marker(&mut self, context: &mut Context) {
+        let is_needed = context.checkpoint.stored_superseded.values().any(|replica| !replica.is_unconfirmed);
+        if std::mem::replace(&mut self.has_superseded_replicas, is_needed) != is_needed {
+            store_marker(context, SUPERSEDED_MARKER, is_needed);
         }
     }
 

@@ -15,6 +15,7 @@ mod memory_use;
 mod proposal_relay;
 mod registration;
 mod requests;
+mod superseded;
 mod survey;
 mod timers;
 
@@ -129,7 +130,9 @@ impl Replicator {
         (context.checkpoint.versions, context.checkpoint.extensions) =
             (recovered.versions, recovered.extensions);
         let ids = recovered.replicas.values().map(|state| state.id).chain(recovered.retired.iter().copied());
-        context.last_replica_id = ids.max().unwrap_or_default();
+        let superseded_ids = recovered.superseded.iter().map(|update| update.replica.id);
+        context.last_replica_id = ids.chain(superseded_ids).max().unwrap_or_default();
+        context.checkpoint.superseded = recovered.superseded;
         recovered.retired.into_iter().for_each(|replica| context.checkpoint.retire_replica(replica));
         for (partition, state) in recovered.replicas {
             let replica = &mut replicator.replicas.create_replica(partition).state;
@@ -142,6 +145,8 @@ impl Replicator {
             replica.applying_version = replica.applied_version;
             replica.recovery_epoch = state.recovery_epoch;
             replica.log = state.log;
+            replica.divergence = (state.extensions.get())
+                .map_err(|error| StorageError::Corrupt(format!("catalog record: {error}")))?;
             replica.extensions = state.extensions;
             replica.is_dirty = true;
         }

@@ -12,8 +12,9 @@ use rushkv_types::control::{
     ReplicaPosition, StoreReport, ToManager,
 };
 use rushkv_types::driver::Host;
+use rushkv_types::superseded::SupersededReplicas;
 use rushkv_types::survey::LOST_HISTORY_INCREMENT;
-use rushkv_types::{Address, ClusterId, MapDelta, PartitionId, StoreId, StoreState, Version};
+use rushkv_types::{Address, ClusterId, Epoch, MapDelta, PartitionId, StoreId, StoreState, Version};
 
 use super::feature_version::is_release_refusal;
 use crate::clock::RunTime;
@@ -259,7 +260,7 @@ impl Replicator {
         let (positions, unsynced_partitions) = collected.unwrap_or_default();
         let (report, backup_read_rate) = has_report.then(|| self.build_report()).unzip();
         let has_clock_disagreement = self.context.clock.wall.get_doubt() == Doubt::Persistent;
-        let heartbeat = Heartbeat {
+        let mut heartbeat = Heartbeat {
             sent_at: self.context.clock.now,
             // The manager cannot otherwise tell that a server with a current map receives nothing.
             is_unfit: self.context.health.unfit_since.is_some() || self.context.is_isolated(),
@@ -276,6 +277,9 @@ impl Replicator {
             has_clock_disagreement,
             extensions: self.build_version_extensions().with(&self.build_history_report()),
         };
+        if has_report && self.iter_superseded().next().is_some() {
+            heartbeat.extensions.set(&SupersededReplicas(self.iter_superseded().collect()));
+        }
         self.send_to_manager(host, ManagerRequest::Heartbeat(heartbeat), false);
         let context = &self.context;
         // A store with a history has registered before, and its map shows whether the managers still know it.
@@ -422,7 +426,8 @@ impl Replicator {
                     });
                 positions.push(ReplicaPosition {
                     partition: replica.partition,
-                    epoch: replica.epoch,
+                    // Only a forced recovery uses a report at another epoch.
+                    epoch: if replica.divergence.is_some() { Epoch::NONE } else { replica.epoch },
                     last_entry,
                     stored_entry: replica.log_start.map(|start| start.stored_entry),
                     is_damaged,

@@ -4,6 +4,7 @@ use rushkv_log::LogPosition;
 use rushkv_types::extension::Extensions;
 use rushkv_types::frame::{append_value, take_value};
 use rushkv_types::storage::{StorageError, StorageResult};
+use rushkv_types::superseded::SupersededReplica;
 use rushkv_types::{ClusterId, EntryId, Epoch, PartitionId, ReplicaId, StoreId};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
@@ -61,6 +62,8 @@ pub(crate) enum ReplicaRecord {
     },
     /// The replica's keys are some pieces of a snapshot. Recovery deletes them.
     Incomplete,
+    /// Only an operator deletes the replica's keys. It needs feature version 1.
+    Superseded(SupersededReplica),
 }
 
 pub(crate) fn build_replica_key(replica: ReplicaId) -> Vec<u8> {

@@ -6,6 +6,7 @@ use crate::storage::catalog::{
     LogStart, ReplicaRecord, STORE_KEY, StoreRecord, build_replica_key, encode_record,
 };
 use crate::storage::stored_map::MapUpdate;
+use crate::storage::superseded::SupersededUpdate;
 use rushkv_types::extension::Extensions;
 use rushkv_types::storage::{
     ApplyPayloads, Engine, PartWriter, SnapshotId, StorageResult, WriteBatch, get_replica_range,
@@ -43,6 +44,13 @@ impl ReplicaUpdate {
     }
 }
 
+#[derive(Clone, Copy)]
+enum ReplicaChange<'a> {
+    Update(&'a ReplicaUpdate),
+    Supersession(&'a SupersededUpdate),
+    Retirement,
+}
+
 pub(crate) struct Checkpoint {
     pub store_record: StoreRecord,
     pub versions: ClusterVersions,
@@ -51,6 +59,7 @@ pub(crate) struct Checkpoint {
     pub map: MapUpdate,
     /// Sorted by replica id.
     pub updates: Vec<ReplicaUpdate>,
+    pub superseded: Vec<SupersededUpdate>,
     pub retired: Vec<ReplicaId>,
     /// See [`PartWriter::tombstone_budget_bytes`]. It is 0 on a full disk.
     pub tombstone_budget_bytes: usize,
@@ -64,36 +73,60 @@ impl Checkpoint {
         apply_payloads: ApplyPayloads,
         progress: &JobProgress,
     ) -> StorageResult<Vec<SnapshotId>> {
+        let changes = self.list_changes();
         engine.write_parts(&mut |append_part| {
             let append_part = &mut |part: &WriteBatch| {
                 progress.begin_step();
                 append_part(part)
             };
             let mut payloads = Vec::new();
-            PartWriter::write_parts(append_part, 0, |writer| self.write_catalog(writer))?;
+            PartWriter::write_parts(append_part, 0, |writer| self.write_catalog(&changes, writer))?;
             PartWriter::write_parts(append_part, self.tombstone_budget_bytes, |writer| {
-                self.updates.iter().try_for_each(|update| {
-                    payloads.clear();
-                    payloads.extend(update.committed_entries.iter_entries().map(|(_, payload)| payload));
-                    apply_payloads(engine, update.replica, &payloads, writer)
+                changes.iter().try_for_each(|(replica, change)| match change {
+                    ReplicaChange::Update(update) => {
+                        payloads.clear();
+                        payloads.extend(update.committed_entries.iter_entries().map(|(_, payload)| payload));
+                        apply_payloads(engine, *replica, &payloads, writer)
+                    }
+                    ReplicaChange::Supersession(update) => {
+                        update.write_entries(engine, apply_payloads, writer)
+                    }
+                    ReplicaChange::Retirement => Ok(()),
                 })
             })
         })?;
         Ok(self.updates.iter().filter(|update| update.needs_digest).map(|_| engine.open_snapshot()).collect())
     }
 
+    /// Returns the change of each replica, sorted by its id.
+    fn list_changes(&self) -> Vec<(ReplicaId, ReplicaChange<'_>)> {
+        let updates = self.updates.iter().map(|update| (update.replica, ReplicaChange::Update(update)));
+        let supersessions =
+            self.superseded.iter().map(|update| (update.replica.id, ReplicaChange::Supersession(update)));
+        let retirements = self.retired.iter().map(|&replica| (replica, ReplicaChange::Retirement));
+        let mut changes: Vec<_> = updates.chain(supersessions).chain(retirements).collect();
+        changes.sort_by_key(|&(replica, _)| replica);
+        changes
+    }
+
     /// Encodes one record at a time, because the tails of all replicas together can be large.
-    fn write_catalog(&self, writer: &mut PartWriter<'_>) -> StorageResult<()> {
+    fn write_catalog(
+        &self,
+        changes: &[(ReplicaId, ReplicaChange<'_>)],
+        writer: &mut PartWriter<'_>,
+    ) -> StorageResult<()> {
         self.retired.iter().for_each(|&replica| writer.delete_range(get_replica_range(replica)));
         self.map.write_to(writer)?;
-        let deletions = self.retired.iter().map(|&replica| (replica, None));
-        let mut records: Vec<_> =
-            deletions.chain(self.updates.iter().map(|update| (update.replica, Some(update)))).collect();
-        records.sort_by_key(|&(replica, _)| replica);
-        for (replica, update) in records {
-            let value = update.map(|update| {
-                encode_record(&update.build_record(), &self.filter_extensions(&update.extensions))
-            });
+        for &(replica, change) in changes {
+            let value = match change {
+                ReplicaChange::Update(update) => {
+                    Some(encode_record(&update.build_record(), &self.filter_extensions(&update.extensions)))
+                }
+                ReplicaChange::Supersession(update) => {
+                    Some(encode_record(&ReplicaRecord::Superseded(update.replica), &Extensions::default()))
+                }
+                ReplicaChange::Retirement => None,
+            };
             writer.push_operation(&[&build_replica_key(replica)], value.as_deref())?;
         }
         let mut extensions = self.filter_extensions(&self.extensions);

@@ -1,12 +1,16 @@
 //! When a checkpoint is due, and how far the engine may fall behind the log.
 
+use std::collections::BTreeMap;
+
 use super::checkpoint::Checkpoint;
+use super::superseded::SupersededUpdate;
 use super::write_limit::{WriteLimit, WritePacer};
 use crate::ReplicationSettings;
 use crate::clock::RunTime;
 use rushkv_log::{BatchNumber, LogPosition};
 use rushkv_types::extension::Extensions;
 use rushkv_types::storage::{DiskSpace, SpaceLevel};
+use rushkv_types::superseded::SupersededReplica;
 use rushkv_types::{ClusterId, ClusterVersions, Duration, FeatureVersion, ReplicaId};
 
 /// Writes wait while the unapplied entries have this many times [`ReplicationSettings::checkpoint_bytes`].
@@ -63,6 +67,9 @@ pub(crate) struct CheckpointState {
     /// A stored position before which the log has not been trimmed yet.
     pub stored_position: Option<LogPosition>,
     pub retired: Vec<ReplicaId>,
+    /// The replicas that have been superseded since the last capture.
+    pub superseded: Vec<SupersededUpdate>,
+    pub stored_superseded: BTreeMap<ReplicaId, SupersededReplica>,
     pub captured_at: RunTime,
     /// The random percentage by which the limits of age and size are lowered for the next checkpoint. Without it,
     /// servers under equal load would occupy the cores and the disk of their host at the same moment.

@@ -9,5 +9,6 @@ pub(crate) mod recovery;
 pub(crate) mod salvage;
 pub(crate) mod shared_log;
 pub(crate) mod stored_map;
+pub(crate) mod superseded;
 pub(crate) mod sync_pacing;
 pub(crate) mod write_limit;

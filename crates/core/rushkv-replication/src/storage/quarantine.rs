@@ -17,6 +17,7 @@ use rushkv_types::frame::{FrameKind, encode_frame, split_frame, take_value};
 use rushkv_types::storage::{Disk, StorageError, StorageResult};
 use rushkv_types::{Address, Duration, Instant, Member, StoreId};
 
+use super::superseded::SUPERSEDED_MARKER;
 use crate::settings::ReplicationSettings;
 
 /// The file that keeps a server from opening its store.
@@ -100,6 +101,13 @@ impl Quarantine {
                     .to_owned(),
             )
         })?;
+        let has_superseded_replicas = has_marker(disk, SUPERSEDED_MARKER)?;
+        if has_superseded_replicas {
+            tracing::error!(
+                "the damaged store has superseded replicas, so it is not emptied; run it as described below and export \
+                 them, or delete the file log/{SUPERSEDED_MARKER} and restart to discard them"
+            );
+        }
         tracing::warn!(
             "the store has a damaged table; it will be emptied and rebuilt once every partition has two other \
              working members. To run with the damaged data instead, delete the file log/{DAMAGED_MARKER} and restart. \
@@ -110,7 +118,7 @@ impl Quarantine {
             peer_address: settings.info.peer_address.clone(),
             managers: settings.managers.clone(),
             request_id: seed,
-            next_request_at: Instant::ZERO,
+            next_request_at: if has_superseded_replicas { Instant::NEVER } else { Instant::ZERO },
             is_released: false,
         })
     }

@@ -6,6 +6,7 @@ use rushkv_log::{LogPosition, replay_log};
 use rushkv_types::extension::Extensions;
 use rushkv_types::frame::take_value;
 use rushkv_types::storage::{Scan, Storage, StorageError, StorageResult};
+use rushkv_types::superseded::{SupersededReplica, SupersessionReason};
 use rushkv_types::{ClusterId, ClusterVersions, EntryId, Epoch, PartitionId, ReplicaId, StoreId, Version};
 
 use crate::storage::catalog::{
@@ -15,6 +16,7 @@ use crate::storage::catalog::{
 use crate::storage::entries::{EntryLog, EntryRange, MAX_VERSION};
 use crate::storage::shared_log::LogRecord;
 use crate::storage::stored_map::StoredMap;
+use crate::storage::superseded::SupersededUpdate;
 
 pub(crate) struct RecoveredReplica {
     pub id: ReplicaId,
@@ -62,11 +64,15 @@ pub struct RecoveredStore {
     pub(crate) log_position: Option<LogPosition>,
     pub(crate) replicas: BTreeMap<PartitionId, RecoveredReplica>,
     pub(crate) retired: Vec<ReplicaId>,
+    /// Those that only the log supersedes have entries.
+    pub(crate) superseded: Vec<SupersededUpdate>,
     pub(crate) map: StoredMap,
     /// The snapshots that the log may install.
     complete_snapshots: BTreeSet<ReplicaId>,
     /// The engine is older than the log, which is then usable only up to the first snapshot that the engine lacks.
     lacks_snapshot: bool,
+    /// The log has begun to empty the store, which then is no witness for what it had acknowledged.
+    has_forked_history: bool,
 }
 
 impl RecoveredStore {
@@ -74,6 +80,16 @@ impl RecoveredStore {
     pub fn get_entries(&self, partition: PartitionId) -> Option<(EntryId, EntryRange)> {
         let log = &self.replicas.get(&partition)?.log;
         Some((log.get_base(), log.get_range(log.get_base().version, log.get_last().version)))
+    }
+
+    /// Returns whether the replica of `partition` lacks the data before its entries.
+    pub fn is_log_replica(&self, partition: PartitionId) -> bool {
+        self.replicas.get(&partition).is_some_and(|replica| replica.log_start.is_some())
+    }
+
+    /// Iterates over the superseded replicas.
+    pub fn iter_superseded(&self) -> impl Iterator<Item = SupersededReplica> {
+        self.superseded.iter().map(|update| update.replica)
     }
 
     fn load_catalog_record(&mut self, key: &[u8], value: &[u8]) -> StorageResult<()> {
@@ -85,6 +101,9 @@ impl RecoveredStore {
                 self.complete_snapshots.insert(id);
             }
             ReplicaRecord::Incomplete => self.retired.push(id),
+            ReplicaRecord::Superseded(replica) => {
+                self.superseded.push(SupersededUpdate { replica, entries: EntryRange::default() })
+            }
             ReplicaRecord::Installed { partition, applied, recovery_epoch, tail } => {
                 let replica =
                     RecoveredReplica::new(id, applied, recovery_epoch).append_entries(tail.into_iter());
@@ -118,6 +137,32 @@ impl RecoveredStore {
         Ok(())
     }
 
+    fn supersede_replica(&mut self, replica: SupersededReplica) -> StorageResult<()> {
+        let RecoveredReplica { id, log, log_start, .. } = self.get_replica(replica.partition)?;
+        let (after, last) = (replica.log_start.unwrap_or(log.get_base().version), replica.last_entry);
+        let entries = match replica.log_start {
+            None if replica.id == *id && log_start.is_some() => EntryRange::default(),
+            start
+                if start.is_none() == (replica.id == *id)
+                    && (log.get_base().version..=last.version).contains(&after)
+                    && log.get_id(last.version) == Some(last) =>
+            {
+                log.get_range(after, last.version)
+            }
+            _ => {
+                return Err(StorageError::Corrupt(format!(
+                    "log record names {replica:?}, which the store lacks"
+                )));
+            }
+        };
+        if replica.log_start.is_none() {
+            self.replicas.remove(&replica.partition);
+        }
+        self.superseded.push(SupersededUpdate { replica, entries });
+        self.has_forked_history |= replica.reason == SupersessionReason::ForkedHistory;
+        Ok(())
+    }
+
     /// Returns whether the engine has what `record` refers to. If it lacks a snapshot, the replay ends, or a salvage discards
     /// that partition's replica.
     fn admit_record(&mut self, record: &LogRecord, is_catalog_complete: bool) -> bool {
@@ -126,6 +171,7 @@ impl RecoveredStore {
             LogRecord::Append { partition, .. }
             | LogRecord::Adopt { partition, .. }
             | LogRecord::StartLog { partition, .. }
+            | LogRecord::Supersede(SupersededReplica { partition, .. })
             | LogRecord::Attach { partition, .. }
                 if !is_catalog_complete && !self.replicas.contains_key(&partition) => {}
             LogRecord::Install { partition, replica, applied, .. }
@@ -180,6 +226,7 @@ impl RecoveredStore {
                 let replica = RecoveredReplica::new(id, applied, *recovery_epoch).append_entries(tail);
                 self.install_replica(partition, replica)?
             }
+            LogRecord::Supersede(replica) => self.supersede_replica(replica)?,
             LogRecord::Probe => {}
             LogRecord::Map => self.map.replay_delta(bytes)?,
             LogRecord::Append { partition, entry, commit_version } => {
@@ -242,11 +289,12 @@ fn read_catalog_and_log(storage: Storage<'_>, is_catalog_complete: bool) -> Stor
     })?;
     result?;
     recovered.has_dropped_tail = replay.has_dropped_tail;
-    recovered.first_intact_incarnation = if replay.is_damaged || recovered.lacks_snapshot {
-        UNKNOWN_INCARNATION
-    } else {
-        record.first_intact_incarnation
-    };
+    recovered.first_intact_incarnation =
+        if replay.is_damaged || recovered.lacks_snapshot || recovered.has_forked_history {
+            UNKNOWN_INCARNATION
+        } else {
+            record.first_intact_incarnation
+        };
     Ok(recovered)
 }
 

@@ -53,6 +53,7 @@ pub fn discard_incomplete_replicas(
         map: recovered.map.capture_update(&ClusterMap::default()),
         extensions: recovered.extensions,
         updates,
+        superseded: recovered.superseded,
         retired,
         tombstone_budget_bytes: 0,
     };

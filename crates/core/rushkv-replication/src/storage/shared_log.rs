@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 
 use rushkv_log::{BatchNumber, Log};
 use rushkv_types::frame::append_value;
+use rushkv_types::superseded::SupersededReplica;
 use rushkv_types::{Duration, EntryId, Epoch, PartitionId, ReplicaId, Version};
 use serde::{Deserialize, Serialize};
 
@@ -29,6 +30,8 @@ pub(crate) enum LogRecord {
     Attach { partition: PartitionId, replica: ReplicaId, applied: EntryId },
     /// Changes the stored map. A delta follows.
     Map,
+    /// Keeps the data of the partition's replica, which ends unless only its log is kept. It needs feature version 1.
+    Supersede(SupersededReplica),
 }
 
 /// Becomes the replica's durable version when its batch is synced.

@@ -4,6 +4,8 @@
 //! |---|---|
 //! | `VERSION partition` | The commit version, read under the lease |
 //! | `OPEN partition min_version` | `[id, version]` of an engine snapshot, or `TRYAGAIN` until a checkpoint covers `min_version` |
+//! | `OPEN-SUPERSEDED store replica` | Like `OPEN`, for a superseded replica of this server |
+//! | `DISCARD-SUPERSEDED store replica` | 1 until a checkpoint has deleted that replica, and then 0 |
 //! | `READ id chunk_index` | `[commands, CRC32C, key count so far, is_last]` |
 //! | `TOUCH id` | 1 after restarting the export's idle timeout, or 0 if it is not open |
 //!
@@ -13,9 +15,10 @@
 use std::collections::BTreeMap;
 
 use rushkv_resp::{Protocol, ReplyWriter};
-use rushkv_store::ExportCursor;
+use rushkv_store::{ExportCursor, export_log};
 use rushkv_types::driver::{Host, JobLane};
-use rushkv_types::storage::{SnapshotId, Storage, StorageError, StorageResult};
+use rushkv_types::storage::{Engine, SnapshotId, Storage, StorageError, StorageResult};
+use rushkv_types::superseded::SupersededReplica;
 use rushkv_types::{Duration, Instant, PartitionId, ReplicaId, Version};
 
 use crate::Server;
@@ -44,18 +47,67 @@ pub(crate) struct Exports {
 pub(crate) struct Export {
     id: ExportId,
     snapshot: SnapshotId,
-    cursor: ExportCursor,
+    source: ExportSource,
     next_index: u64,
+}
+
+enum ExportSource {
+    Data(ExportCursor),
+    UnreadLog(ReplicaId),
+    /// The commands of a log, and the length of those that have been sent.
+    Log {
+        commands: Vec<u8>,
+        offset: usize,
+        key_count: u64,
+    },
+}
+
+impl ExportSource {
+    fn read_chunk(&mut self, engine: &dyn Engine, snapshot: SnapshotId) -> StorageResult<Vec<u8>> {
+        match self {
+            Self::Data(cursor) => cursor.read_chunk(engine, CHUNK_BYTES),
+            Self::UnreadLog(replica) => {
+                let (commands, key_count) = export_log(engine, *replica, snapshot)?;
+                *self = Self::Log { commands, offset: 0, key_count };
+                self.read_chunk(engine, snapshot)
+            }
+            Self::Log { commands, offset, .. } => {
+                let start = std::mem::replace(offset, commands.len().min(*offset + CHUNK_BYTES));
+                Ok(commands[start..*offset].to_vec())
+            }
+        }
+    }
+
+    fn get_key_count(&self) -> u64 {
+        match self {
+            Self::Data(cursor) => cursor.get_key_count(),
+            Self::UnreadLog(_) => 0,
+            Self::Log { key_count, .. } => *key_count,
+        }
+    }
+
+    fn is_finished(&self) -> bool {
+        match self {
+            Self::Data(cursor) => cursor.is_finished(),
+            Self::UnreadLog(_) => false,
+            Self::Log { commands, offset, .. } => *offset == commands.len(),
+        }
+    }
 }
 
 /// The output of an export's job.
 pub(crate) enum ExportCompletion {
     Opened { origin: Origin, partition: PartitionId, replica: ReplicaId, snapshot: SnapshotId },
+    SupersededOpened { origin: Origin, replica: SupersededReplica, snapshot: SnapshotId },
     ChunkRead { origin: Origin, export: Export, reply: StorageResult<Vec<u8>> },
     Closed,
 }
 
 impl Exports {
+    fn is_full(&self) -> bool {
+        self.idle.len() + self.running_count >= MAX_EXPORT_COUNT
+    }
+
     fn submit_job(
         &mut self,
         host: &mut dyn Host,
@@ -90,17 +142,21 @@ impl Exports {
 
 impl Export {
     fn read_reply(&mut self, storage: Storage<'_>) -> StorageResult<Vec<u8>> {
-        let commands = self.cursor.read_chunk(storage.engine, CHUNK_BYTES)?;
+        let commands = self.source.read_chunk(storage.engine, self.snapshot)?;
         self.next_index += 1;
         let mut reply = Vec::new();
         let mut writer = ReplyWriter::new(&mut reply, Protocol::Resp2);
         writer.write_array_header(4);
         writer.write_bulk(&commands);
         writer.write_unsigned(crc32c::crc32c(&commands).into());
-        writer.write_unsigned(self.cursor.get_key_count());
-        writer.write_unsigned(self.cursor.is_finished().into());
+        writer.write_unsigned(self.source.get_key_count());
+        writer.write_unsigned(self.source.is_finished().into());
         Ok(reply)
     }
+}
+
+fn describe_missing_replica(id: ReplicaId) -> String {
+    format!("ERR this server has no superseded replica {}", id.0)
 }
 
 pub(crate) fn run_export(server: &mut Server, call: &mut Invocation<'_>) -> CommandResult {
@@ -118,13 +174,39 @@ pub(crate) fn run_export(server: &mut Server, call: &mut Invocation<'_>) -> Comm
             server.get_caller(call).barrier = Barrier::EarlierReplies;
             return Ok(());
         }
+        (subcommand @ ("open-superseded" | "discard-superseded"), [store, replica]) => {
+            let (own_store, id) = (server.replicator.get_member().store, ReplicaId(parse_unsigned(replica)?));
+            if *store != own_store.to_string().as_bytes() {
+                return Err(format!(
+                    "ERR this server has the store {own_store}, not {}",
+                    store.escape_ascii()
+                )
+                .into());
+            }
+            if subcommand == "discard-superseded" {
+                call.writer.write_integer(server.replicator.discard_superseded(id).into());
+                return Ok(());
+            }
+            server.open_superseded_export(call.host, origin, id)?;
+            server.get_caller(call).barrier = Barrier::EarlierReplies;
+            return Ok(());
+        }
         ("touch", [id]) => {
             let export = server.exports.idle.get_mut(&parse_unsigned(id)?);
             let is_open = export.map(|(_, deadline)| *deadline = server.now + IDLE_TIMEOUT).is_some();
             call.writer.write_integer(is_open.into());
             return Ok(());
         }
-        _ => return Err(call.create_subcommand_error(&["open", "read", "touch", "version"])),
+        _ => {
+            return Err(call.create_subcommand_error(&[
+                "discard-superseded",
+                "open",
+                "open-superseded",
+                "read",
+                "touch",
+                "version",
+            ]));
+        }
     };
     let partition = server.parse_partition(partition)?;
     server.submit_operation(call.host, partition, Submission::new(origin, operation, &[], &[]));
@@ -167,7 +249,7 @@ impl Server {
                 format!("TRYAGAIN partition {partition} awaits a checkpoint"),
             );
         }
-        if self.exports.idle.len() + self.exports.running_count >= MAX_EXPORT_COUNT {
+        if self.exports.is_full() {
             return self.send_error(host, origin, format!("TRYAGAIN {MAX_EXPORT_COUNT} exports are open"));
         }
         let origin = self.defer_reply(origin);
@@ -177,6 +259,45 @@ impl Server {
             let snapshot = storage.engine.open_snapshot();
             ExportCompletion::Opened { origin, partition, replica: status.replica, snapshot }
         });
+    }
+
+    fn open_superseded_export(
+        &mut self,
+        host: &mut dyn Host,
+        origin: Origin,
+        id: ReplicaId,
+    ) -> CommandResult {
+        let replica = self.replicator.find_superseded(id).ok_or_else(|| describe_missing_replica(id))?;
+        if self.exports.is_full() {
+            return Err(format!("TRYAGAIN {MAX_EXPORT_COUNT} exports are open").into());
+        }
+        let origin = self.defer_reply(origin);
+        self.exports.submit_job(host, JobLane::EngineWrite, move |storage| {
+            ExportCompletion::SupersededOpened { origin, replica, snapshot: storage.engine.open_snapshot() }
+        });
+        Ok(())
+    }
+
+    /// Registers the export of `source`, and answers the request that has opened it.
+    fn start_export(
+        &mut self,
+        host: &mut dyn Host,
+        origin: Origin,
+        snapshot: SnapshotId,
+        source: ExportSource,
+        version: Version,
+    ) {
+        // An id of an earlier run, or of another store, must not name an export of this run.
+        self.exports.opened_count = self.exports.opened_count.wrapping_add(1);
+        let member = self.replicator.get_member();
+        let seed = rushkv_types::Random::new(member.store.0).draw_u64() ^ member.incarnation;
+        // A rebuild of the managers raises incarnations by 2^31, and a RESP integer has 63 bits.
+        let run_id = rushkv_types::Random::new(seed).draw_u64() >> 33;
+        let id = run_id << 32 | u64::from(self.exports.opened_count);
+        let export = Export { id, snapshot, source, next_index: 0 };
+        self.exports.idle.insert(id, (export, self.now + IDLE_TIMEOUT));
+        let reply = format!("*2\r\n:{id}\r\n:{version}\r\n");
+        self.send_reply(host, origin, Version::NONE, reply.as_bytes());
     }
 
     fn read_export(
@@ -207,22 +328,29 @@ impl Server {
                     self.exports.close_snapshot(host, snapshot);
                     return self.refuse_request(host, origin, partition, "is leaving this server");
                 };
-                // An id of an earlier run, or of another store, must not name an export of this run.
-                self.exports.opened_count = self.exports.opened_count.wrapping_add(1);
-                let member = self.replicator.get_member();
-                let seed = rushkv_types::Random::new(member.store.0).draw_u64() ^ member.incarnation;
-                // A rebuild of the managers raises incarnations by 2^31, and a RESP integer has 63 bits.
-                let run_id = rushkv_types::Random::new(seed).draw_u64() >> 33;
-                let id = run_id << 32 | u64::from(self.exports.opened_count);
-                let export =
-                    Export { id, snapshot, cursor: ExportCursor::new(replica, snapshot), next_index: 0 };
-                self.exports.idle.insert(id, (export, deadline));
-                let reply = format!("*2\r\n:{id}\r\n:{version}\r\n");
-                self.send_reply(host, origin, Version::NONE, reply.as_bytes());
+                self.start_export(
+                    host,
+                    origin,
+                    snapshot,
+                    ExportSource::Data(ExportCursor::new(replica, snapshot)),
+                    version,
+                );
+            }
+            ExportCompletion::SupersededOpened { origin, replica, snapshot } => {
+                // This lane completes in order, so the snapshot has the replica if no checkpoint has deleted it yet.
+                if self.replicator.find_superseded(replica.id).is_none() {
+                    self.exports.close_snapshot(host, snapshot);
+                    return self.send_error(host, origin, describe_missing_replica(replica.id));
+                }
+                let source = match replica.log_start {
+                    Some(_) => ExportSource::UnreadLog(replica.id),
+                    None => ExportSource::Data(ExportCursor::new(replica.id, snapshot)),
+                };
+                self.start_export(host, origin, snapshot, source, replica.last_entry.version);
             }
             ExportCompletion::ChunkRead { origin, export, reply: Ok(reply) } => {
                 self.send_reply(host, origin, Version::NONE, &reply);
-                if export.cursor.is_finished() {
+                if export.source.is_finished() {
                     self.exports.close_snapshot(host, export.snapshot);
                 } else {
                     self.exports.idle.insert(export.id, (export, deadline));

@@ -108,6 +108,8 @@ pub struct Oracles {
     map_hashes: BTreeMap<u64, u64>,
     /// The latest checked revision of each manager.
     manager_revisions: Vec<u64>,
+    /// A test has exceeded the fault model, so the replicas may contradict the reference.
+    pub ignores_replicas: bool,
 }
 
 impl Oracles {
@@ -137,6 +139,7 @@ impl Oracles {
             }),
             map_hashes: BTreeMap::new(),
             manager_revisions: vec![0; machine_count],
+            ignores_replicas: false,
         }
     }
 
@@ -168,6 +171,9 @@ impl Oracles {
         let Some(replicator) = cluster.get_replicator(machine) else {
             return self.check_manager(world, cluster, machine);
         };
+        if self.ignores_replicas {
+            return Ok(());
+        }
         let watched = self.watch_list.as_ref().map(|list| &list.partitions_by_machine[machine]);
         let all = watched.is_none().then(|| replicator.iter_partitions());
         for partition in all.into_iter().flatten().chain(watched.into_iter().flatten().copied()) {
@@ -225,7 +231,7 @@ impl Oracles {
             check_transition(old, configuration)
                 .map_err(|message| Violation::new(ViolationKind::Configuration, Some(partition), message))?;
             let record = &self.partitions[partition];
-            if record.recovery_epoch != configuration.recovery_epoch {
+            if record.recovery_epoch != configuration.recovery_epoch || self.ignores_replicas {
                 continue;
             }
             let last_commit = record.reference.get_last_entry();

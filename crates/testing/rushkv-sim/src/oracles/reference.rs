@@ -21,9 +21,18 @@ pub struct CommittedEntry {
     pub id: EntryId,
     /// The start of the turn in which a replica first committed the entry.
     pub commit_time: Time,
+    /// The entry is neither empty nor an incomplete part of a write.
+    pub completes_write: bool,
     payload_hash: u64,
     /// The digest of the state after the entry.
     digest: u64,
+}
+
+impl CommittedEntry {
+    /// Returns whether the data of `replica` in `engine` is the state after this entry.
+    pub fn matches_engine(&self, engine: &dyn Engine, replica: ReplicaId) -> bool {
+        compute_replica_digest(engine, replica) == Ok(self.digest)
+    }
 }
 
 #[derive(Default)]
@@ -93,7 +102,8 @@ impl ReferenceLog {
             None => {
                 let digest =
                     self.apply_payload(payload).map_err(|error| format!("committed {id:?}: {error}"))?;
-                self.entries.push(CommittedEntry { id, commit_time, payload_hash, digest });
+                let completes_write = !payload.is_empty() && !is_continued_payload(payload);
+                self.entries.push(CommittedEntry { id, commit_time, completes_write, payload_hash, digest });
                 self.payloads.iter_mut().for_each(|payloads| payloads.push(payload.to_vec()));
                 Ok(true)
             }

@@ -170,6 +170,7 @@ impl Script {
         expect_no_violation(self.simulation.run_until(self.fault_end_time.max(self.simulation.world.now)));
         self.check_service();
         expect_no_violation(self.simulation.wait_for_health());
+        expect_no_violation(self.simulation.check_retention());
         expect_no_violation(self.simulation.read_all_keys());
         expect_no_violation(self.simulation.check_client_history(&self.plan));
     }

@@ -11,6 +11,7 @@ use rushkv_types::frame::{FrameKind, split_frame};
 
 use crate::harness::{CRASH, POWER_LOSS, Script, run_adjusted_script};
 use crate::manager_rebuild::{declare_gone, erase_managers, request_rebuild};
+use crate::superseded::{export_commands, wait_for_superseded};
 
 /// No other frame of these scripts is about as long as a chunk.
 const CHUNK_BYTES: usize = 4_000;
@@ -229,18 +230,37 @@ fn status_names_the_loss_of_a_log_that_no_full_copy_reaches() {
 }
 
 #[test]
-#[should_panic(expected = "the recovery lacks acknowledged writes")]
-fn known_issue_log_replica_alone_keeps_no_write() {
+fn writes_of_a_log_replica_can_be_exported_after_the_loss_of_the_only_full_copy() {
     let mut script = Script::start_cluster(1, adjust_plan);
-    restart_log_replica_alone(&mut script, 20_000);
-    let preview = AdminRequest::Recover { partitions: Vec::new(), accept_data_loss: false };
-    let AdminReply::Recovery { partitions, .. } = script.execute_admin_request(&preview) else {
-        panic!("no preview")
-    };
-    let recovery = &partitions[0];
-    assert!(
-        recovery.last_version >= recovery.known_committed_version,
-        "the recovery lacks acknowledged writes"
+    for command in ["HSET {s}:hash old 1 removed 1", "SET {s}:deleted 1", "ZADD {s}:ranks 1 old"] {
+        script.execute_command(command);
+    }
+    let [primary, _, log_replica] = admit_log_replica(&mut script, 30_000);
+    for command in [
+        "HSET {s}:hash new 2",
+        "HDEL {s}:hash removed",
+        "DEL {s}:deleted",
+        "ZADD {s}:ranks 2.5 new",
+        "RPUSH {s}:list a b",
+    ] {
+        script.execute_command(command);
+    }
+    script.inject_fault(&[primary], POWER_LOSS, 30_000);
+    script.run_for(5_000);
+    script.simulation.accept_data_loss(PartitionId(0)).expect("the recovery appoints a primary");
+    let replica = wait_for_superseded(&mut script, log_replica);
+    let mut commands = export_commands(&mut script, log_replica, &replica);
+    commands.sort();
+    assert_eq!(
+        commands,
+        [
+            "DEL {s}:deleted",
+            "HDEL {s}:hash removed",
+            "HSET {s}:hash new 2",
+            "RPUSH {s}:list a b",
+            "SET {s}:new 2",
+            "ZADD {s}:ranks 2.5 new"
+        ]
     );
 }
 

@@ -36,5 +36,6 @@ mod sessions;
 mod shared_connections;
 mod stalls;
 mod status_advice;
+mod superseded;
 mod upgrades;
 mod watches;

@@ -174,23 +174,6 @@ fn old_disk_does_not_confirm_a_log_with_a_damaged_last_batch() {
 }
 
 #[test]
-#[should_panic(expected = "is committed, but the synced bytes")]
-fn known_issue_two_old_disks_lose_the_last_write() {
-    let mut script = Script::start_cluster(1, |_| {});
-    let [first, second, third] = script.get_members();
-    let images = [first, second]
-        .map(|machine| script.simulation.world.machines[machine].device.create_durable_image());
-    script.execute_command("SET {s}:k acknowledged");
-    script.inject_fault(&[first, second], POWER_LOSS, 10);
-    script.inject_fault(&[third], POWER_LOSS, 20_000);
-    for (machine, image) in [first, second].into_iter().zip(images) {
-        script.simulation.world.machines[machine].device = image;
-        script.simulation.cluster.lineages[machine].first_intact_incarnation = u64::MAX;
-    }
-    assert_eq!(script.execute_command("GET {s}:k"), "acknowledged");
-}
-
-#[test]
 #[should_panic(expected = "the condition is still false")]
 fn known_issue_sole_restarted_member_waits_for_an_operator() {
     let mut script = Script::start_cluster(1, |plan| plan.topology.server_count = 4);

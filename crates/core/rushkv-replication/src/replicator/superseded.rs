@@ -1,0 +1,62 @@
+//! The superseded replicas of a store, as its server and the operator see them.
+
+use rushkv_types::superseded::{SupersededReplica, SupersessionReason};
+use rushkv_types::{EntryId, ReplicaId};
+
+use super::Replicator;
+use crate::storage::catalog::UNKNOWN_INCARNATION;
+use crate::storage::checkpoint::Checkpoint;
+
+impl Replicator {
+    /// Iterates over the superseded replicas that the engine has completely.
+    pub fn iter_superseded(&self) -> impl Iterator<Item = SupersededReplica> + '_ {
+        self.context.checkpoint.stored_superseded.values().copied()
+    }
+
+    /// Returns the element of [`Self::iter_superseded`] with `id`.
+    pub fn find_superseded(&self, id: ReplicaId) -> Option<SupersededReplica> {
+        self.context.checkpoint.stored_superseded.get(&id).copied()
+    }
+
+    /// Makes the next checkpoint delete the superseded replica `id`. Returns false if it does not exist.
+    pub fn discard_superseded(&mut self, id: ReplicaId) -> bool {
+        let (replica, checkpoint) = (self.find_superseded(id), &mut self.context.checkpoint);
+        if replica.is_some() && !checkpoint.retired.contains(&id) {
+            tracing::warn!(?replica, "discarding a superseded replica");
+            checkpoint.retire_replica(id);
+            checkpoint.is_requested = true;
+        }
+        replica.is_some()
+    }
+
+    /// Supersedes every replica of this unregistered store, which then counts as one with a damaged log. It needs
+    /// feature version 1.
+    pub fn supersede_all_replicas(&mut self) {
+        let context = &mut self.context;
+        assert!(
+            context.can_supersede_replicas() && context.member.incarnation == 0,
+            "the store may be a member"
+        );
+        self.replicas.visit_all(|replica| {
+            replica.state.divergence = Some(SupersessionReason::ForkedHistory);
+            let id = context.allocate_replica_id();
+            replica.state.install_state(context, id, EntryId::default(), Default::default());
+        });
+        let checkpoint = &mut context.checkpoint;
+        checkpoint.first_intact_incarnation = UNKNOWN_INCARNATION;
+        (checkpoint.has_unbounded_damage, checkpoint.is_requested) = (true, true);
+    }
+
+    /// Records the superseded replicas that the written `checkpoint` has added and deleted.
+    pub(super) fn update_superseded(&mut self, checkpoint: &Checkpoint) {
+        let context = &mut self.context;
+        let stored = &mut context.checkpoint.stored_superseded;
+        let previous_count = stored.len();
+        checkpoint.retired.iter().for_each(|id| _ = stored.remove(id));
+        if stored.len() != previous_count || !checkpoint.superseded.is_empty() {
+            stored.extend(checkpoint.superseded.iter().map(|update| (update.replica.id, update.replica)));
+            context.manager.request_report();
+        }
+        self.log_markers.update_superseded_marker(context);
+    }
+}
