@@ -48,7 +48,7 @@ pub(crate) struct EvictionStep {
 pub(crate) struct Cache {
     /// The committed partition state.
     pub state: PartitionState,
-    /// No absent key whose object lacks a write version was deleted after this version.
+    /// No absent user key whose object lacks a write version was deleted after this version.
     pub deletion_floor: Version,
     hasher: FixedState,
     /// Indexed by keyspace.
@@ -184,7 +184,7 @@ impl Cache {
                 let object = set.table.remove_hand_entry();
                 set.object_bytes -= byte_count;
                 set.is_complete &= object.is_absent();
-                if object.is_absent() {
+                if object.is_absent() && self.hand_index == Keyspace::User as usize {
                     self.deletion_floor = self.deletion_floor.max(object.pin.version);
                 }
                 step.evicted_count = 1;

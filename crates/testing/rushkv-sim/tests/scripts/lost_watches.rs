@@ -286,3 +286,22 @@ fn watch_is_refused_at_the_limit_of_its_user_and_all_records_outlast_a_failover(
     script.run_for(605_000);
     watch_key(&mut script, &format!("{{w}}{padding}"));
 }
+
+#[test]
+fn watch_of_very_many_keys_consists_of_short_requests_and_covers_its_last_key() {
+    let mut script = Script::start_cluster(1, |_| {});
+    let [session, other_session] = [(); 2].map(|()| connect_to_primary(&mut script));
+    let keys = (0..100_000).map(|index| format!("{{w}}:{index}"));
+    let arguments: Vec<_> = std::iter::once("WATCH".to_owned()).chain(keys).collect();
+    let mut request = Vec::new();
+    rushkv_resp::encode_request(&mut request, &arguments);
+    for (command, expected) in [("SET {w}:other 1", COMMITTED), ("SET {w}:99999 1", "null")] {
+        let job_count = script.count_probe("store_request_offloaded");
+        script.simulation.world.write_to_server(session, &request);
+        assert_eq!(script.read_session_text(session), "OK");
+        // With the low limits of the simulator, each request of 1,024 keys is a job.
+        assert_eq!(script.count_probe("store_request_offloaded") - job_count, 98);
+        assert_eq!(script.execute_in_session(other_session, command), "OK");
+        assert_eq!(execute_transaction(&mut script, session), expected);
+    }
+}

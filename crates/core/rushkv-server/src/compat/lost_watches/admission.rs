@@ -205,10 +205,7 @@ impl Server {
             self.lost_watches.table.set_owner(partition, &id, owner, self.now);
             return Ok(version);
         }
-        if !is_known
-            && self.lost_watches.table.get_user_bytes(&id.user) + compute_record_bytes(&record)
-                > MAX_USER_BYTES
-        {
+        if self.lost_watches.table.get_user_bytes(&id.user) + compute_record_bytes(&record) > MAX_USER_BYTES {
             let message = format!(
                 "ERR the open and lost watches of user '{}' exceed the limit of {MAX_USER_BYTES} bytes on this server; end each WATCH with EXEC or UNWATCH",
                 id.user
