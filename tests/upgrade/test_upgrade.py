@@ -9,8 +9,10 @@ import time
 import unittest
 from pathlib import Path
 
+from commands import check_commands, write_fixed_keys
 from dev_cluster import TIMEOUT_SECONDS, DevCluster, Node, wait_until
 from load import BenchLoad, ProxyLoad, connect_proxy
+from redis import RedisCluster
 
 CURRENT, PREVIOUS = os.environ["RUSHKV"], os.environ["RUSHKV_PREVIOUS"]
 # Enough steps for a write to every counter, and thus to most partitions.
@@ -22,12 +24,21 @@ class UpgradeTest(unittest.TestCase):
         self.directory = Path(self.enterContext(tempfile.TemporaryDirectory(prefix="rushkv-test-")))
         self.cluster = self.enterContext(DevCluster(4, 16, executable=PREVIOUS))
         self.proxy_loads = []
+        self.proxy_clients = {}
         for name, executable in (("previous", PREVIOUS), ("current", CURRENT)):
             self.cluster.executable = executable
-            self.proxy_loads.append(ProxyLoad(name, self.enterContext(self.cluster.run_proxy()).address))
+            address = self.enterContext(self.cluster.run_proxy()).address
+            self.proxy_loads.append(ProxyLoad(name, address))
             self.addCleanup(self.proxy_loads[-1].client.close)
+            self.proxy_clients[name] = self.enterContext(connect_proxy(address))
+        write_fixed_keys(self.proxy_clients["previous"])
 
-    def wait_for_load(self) -> None:
+    def check_service(self) -> None:
+        for name, client in self.proxy_clients.items():
+            check_commands(client, name)
+        host, port = self.cluster.servers[0].address.split(":")
+        with RedisCluster(host, int(port), protocol=2) as client:
+            check_commands(client, "direct")
         for load in self.proxy_loads:
             load.wait_for_steps(STEPS_PER_RESTART)
 
@@ -41,7 +52,7 @@ class UpgradeTest(unittest.TestCase):
             node.start_process()
             wait_until(node.is_ready, f"a ready {node.name}")
             self.cluster.wait_until_healthy()
-            self.wait_for_load()
+            self.check_service()
 
     def assert_versions(self, active_version: int, max_version: int) -> None:
         def has_versions() -> bool:
@@ -115,7 +126,7 @@ class UpgradeTest(unittest.TestCase):
             cluster.finalize_upgrade()
             print(f"The finalization took {time.monotonic() - start_time:.1f} s.")
             self.assert_versions(1, 1)
-            self.wait_for_load()
+            self.check_service()
             bench_load.wait_for_steps(1)
         longest_request_ms = max(load.longest_request_ms for load in (*self.proxy_loads, bench_load))
         print(f"The longest request took {longest_request_ms:.0f} ms.")
