@@ -68,6 +68,10 @@ const ABANDONMENT_PREFIX: &[u8] = b"*2\r\n$11\r\nRKV.ABANDON\r\n$8\r\n";
 /// The furthest that [`Envelope::expires_at`] may be ahead of the partition's time, in milliseconds.
 pub const MAX_ENVELOPE_LIFETIME_MS: u64 = 24 * 60 * 60 * 1000;
 
+/// The reason in the refusal of a request whose result depends on which wall clock is correct.
+pub const DOUBTFUL_EXPIRY_REASON: &str =
+    "cannot decide an expiry, because the wall clocks disagree or cannot be compared";
+
 /// Identifies a write across retries.
 ///
 /// A client has at most one write in progress per (partition, `session_slot`), and `sequence` grows with

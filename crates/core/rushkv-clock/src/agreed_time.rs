@@ -9,6 +9,7 @@
 use rushkv_types::{Duration, Instant};
 
 use crate::offset_range::{OffsetRange, TOLERANCE_MS, compute_max_drift};
+use crate::sample::ClockSample;
 use crate::timeouts::{MAX_JUMP_DELAY, MAX_SAMPLE_AGE, MIN_JUMP_DELAY};
 
 #[derive(Clone, Copy, Debug)]
@@ -17,13 +18,15 @@ pub struct AgreedTime {
     /// Only the clock of the local machine has voted for it, so any other clock replaces it.
     pub is_provisional: bool,
     agreed_at: Instant,
+    /// A vote since then has had no agreement.
+    is_contested: bool,
     /// The latest vote in which no clock showed this time, and for how long the votes until then had shown none.
     absence: Option<(Instant, Duration)>,
 }
 
 impl AgreedTime {
     pub fn new(range: OffsetRange, is_provisional: bool, now: Instant) -> Self {
-        Self { range, is_provisional, agreed_at: now, absence: None }
+        Self { range, is_provisional, agreed_at: now, is_contested: false, absence: None }
     }
 
     /// Returns whether the skew of correct clocks and the drift since the agreement explain that a clock is in `range`.
@@ -31,8 +34,28 @@ impl AgreedTime {
         range.compute_lead(self.range).abs() <= TOLERANCE_MS + compute_max_drift(now - self.agreed_at)
     }
 
+    /// Returns whether the `lower` middle clock has jumped back from this time, or stood still, while the `upper` one kept it.
+    /// Time does not go back, so `lower` is wrong. After a gradual divergence, this time may have followed the wrong clock.
+    pub fn refutes_lower_clock(&self, lower: OffsetRange, upper: OffsetRange, now: Instant) -> bool {
+        !self.is_contested
+            && upper.agrees_with(self.range)
+            && self.range.compute_lead(lower) > TOLERANCE_MS + 2 * compute_max_drift(now - self.agreed_at)
+    }
+
+    /// Follows a clock that showed this time at `previous`, and has jumped ahead to `sample` without a step. No monotonic clock
+    /// jumps ahead, so the local one has stopped.
+    pub fn follow_running_clock(&mut self, sample: &ClockSample, previous: &ClockSample) {
+        if sample.is_continuation_of(previous)
+            && self.agreed_at - previous.received_at < MAX_SAMPLE_AGE
+            && previous.extrapolate_range(sample.received_at).agrees_with(self.range)
+        {
+            self.range = OffsetRange::from_offset(sample.range.earliest);
+        }
+    }
+
     /// Records a vote of `clocks`, whose `middle` has not replaced this time. Returns whether it may still be the true one.
     pub fn record_vote(&mut self, clocks: &[OffsetRange], middle: OffsetRange, now: Instant) -> bool {
+        self.is_contested = true;
         if clocks.iter().any(|&clock| self.explains_range(clock, now)) {
             self.absence = None;
             return true;

@@ -20,8 +20,8 @@ pub const MAX_PERSISTENT_DOUBT_WAIT: Duration = Duration::from_secs(1);
 pub const MIN_JUMP_DELAY: Duration = Duration::from_secs(1);
 /// See [`MIN_JUMP_DELAY`].
 pub const MAX_JUMP_DELAY: Duration = Duration::from_secs(60);
-/// A server adopts a peer's agreed time for this long after it has first compared its clock with that of a peer.
-pub const ADOPTION_PERIOD: Duration = Duration::from_secs(2);
+/// A server distrusts its own agreed time for this long after it has first compared its clock with that of a peer.
+pub const START_PERIOD: Duration = Duration::from_secs(2);
 
 /// The local wall clock is erratic after this many steps, each within [`MAX_SAMPLE_AGE`] of the previous one.
 pub const ERRATIC_STEP_COUNT: u32 = 8;

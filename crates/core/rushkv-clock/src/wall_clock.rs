@@ -9,8 +9,8 @@ use crate::offset_range::{
 };
 use crate::sample::{ClockSample, RemoteClock};
 use crate::timeouts::{
-    ADOPTION_PERIOD, DOUBT_VOTE_INTERVAL, MAX_PERSISTENT_DOUBT_WAIT, MAX_SAMPLE_AGE, NEW_DOUBT_DURATION,
-    PERSISTENT_DOUBT_DELAY, VOTE_INTERVAL,
+    DOUBT_VOTE_INTERVAL, MAX_PERSISTENT_DOUBT_WAIT, MAX_SAMPLE_AGE, NEW_DOUBT_DURATION,
+    PERSISTENT_DOUBT_DELAY, START_PERIOD, VOTE_INTERVAL,
 };
 
 /// The clocks that vote beside the local one. Each sample is a result of [`WallClock::get_vote`].
@@ -20,8 +20,10 @@ pub struct Voters<'a> {
     pub servers: &'a [ClockSample],
     /// The manager leader, unless its address shows that it shares a machine with another voter.
     pub manager: Option<ClockSample>,
-    /// The local clock suffices if there is no other voter, because the server works with its own host only.
-    pub is_local_clock_sufficient: bool,
+    /// A server of the local host has a vote. It shares the local clock, which then decides alone if no other one votes.
+    pub has_local_peer: bool,
+    /// The cluster has no server on another host, with the same effect.
+    pub is_only_host: bool,
 }
 
 /// What the caller of [`WallClock::record_sample`] must do.
@@ -191,13 +193,7 @@ impl WallClock {
         previous: ClockSample,
     ) -> SampleEffect {
         let now = sample.received_at;
-        // No monotonic clock jumps ahead, so the time has really passed.
-        if let Some(agreed) = &mut self.agreed
-            && sample.is_continuation_of(&previous)
-            && previous.extrapolate_range(now).agrees_with(agreed.range)
-        {
-            agreed.range = OffsetRange::from_offset(sample.range.earliest);
-        }
+        self.agreed.iter_mut().for_each(|agreed| agreed.follow_running_clock(&sample, &previous));
         if self.voted_range.is_none_or(|range| sample.range.compute_lead(range) <= TOLERANCE_MS) {
             return SampleEffect::Vote;
         }
@@ -230,10 +226,9 @@ impl WallClock {
         (self.next_vote_at, self.drift_since_vote) = (now + VOTE_INTERVAL, 0);
         let samples = voters.servers.iter().chain(&voters.manager);
         let sampled_at = samples.clone().map(|sample| sample.received_at).max();
-        let Some(verified_at) = sampled_at.or(voters.is_local_clock_sufficient.then_some(now)) else {
-            return;
-        };
-        if !voters.servers.is_empty() {
+        let may_vote_alone = voters.has_local_peer || voters.is_only_host;
+        let Some(verified_at) = sampled_at.or(may_vote_alone.then_some(now)) else { return };
+        if voters.has_local_peer || !voters.servers.is_empty() {
             self.first_server_vote_at.get_or_insert(now);
         }
         let is_alone = sampled_at.is_none();
@@ -243,12 +238,7 @@ impl WallClock {
             local.into_iter().chain(samples.map(|sample| sample.extrapolate_range(now))).collect();
         self.agreed.take_if(|agreed| agreed.is_provisional && !is_alone);
 
-        let [mut lower, upper] = find_middle_clocks(&clocks);
-        // The manager may share a wrong clock with a server under another address. Only an agreed time guards against that.
-        if self.agreed.is_none() && voters.manager.is_some() && clocks.len() > 1 {
-            let [lower_server, _] = find_middle_clocks(&clocks[..clocks.len() - 1]);
-            lower = if lower.compute_lead(lower_server) > TOLERANCE_MS { lower_server } else { lower };
-        }
+        let [lower, upper] = self.select_middle_clocks(&clocks, voters.manager.is_some(), now);
         let middle = self.narrow_range(lower, local).compute_span(self.narrow_range(upper, local));
         let is_agreement = lower.agrees_with(upper) && is_conclusive(lower) && is_conclusive(upper);
         let is_replaced = self.agreed.as_mut().is_none_or(|agreed| {
@@ -267,6 +257,32 @@ impl WallClock {
         }
         (self.voted_range, self.verified_at, self.unverified_stop) = (Some(range), verified_at, None);
         self.update_bounds(now);
+    }
+
+    /// Returns the lower and the upper middle clock. If `has_manager`, the last of `clocks` is the manager's.
+    fn select_middle_clocks(
+        &self,
+        clocks: &[OffsetRange],
+        has_manager: bool,
+        now: Instant,
+    ) -> [OffsetRange; 2] {
+        let [lower, upper] = find_middle_clocks(clocks);
+        match self.agreed {
+            Some(agreed) if !self.is_starting(now) && agreed.refutes_lower_clock(lower, upper, now) => {
+                [upper; 2]
+            }
+            // The manager may share a wrong clock with a server under another address. Only an agreed time guards against that.
+            None if has_manager && clocks.len() > 1 => {
+                let [lower_server, _] = find_middle_clocks(&clocks[..clocks.len() - 1]);
+                [if lower.compute_lead(lower_server) > TOLERANCE_MS { lower_server } else { lower }, upper]
+            }
+            _ => [lower, upper],
+        }
+    }
+
+    /// Returns whether the agreed time may rest on the first few clocks that have answered.
+    fn is_starting(&self, now: Instant) -> bool {
+        self.first_server_vote_at.is_none_or(|time| now - time < START_PERIOD)
     }
 
     /// A sample is as wide as its round trip, and correct clocks on a slow link must cause no doubt. So this returns the part
@@ -309,7 +325,7 @@ impl WallClock {
     /// Only a server that has just started adopts it. Any other has its own agreed time, which no single peer may change.
     pub fn adopt_disputed_time(&mut self, sample: ClockSample) -> bool {
         let now = sample.received_at;
-        let is_adopted = self.first_server_vote_at.is_none_or(|time| now - time < ADOPTION_PERIOD)
+        let is_adopted = self.is_starting(now)
             && self.get_disputed_time(now).is_none()
             && self.agreed.is_none_or(|agreed| !agreed.range.agrees_with(sample.range));
         if is_adopted {

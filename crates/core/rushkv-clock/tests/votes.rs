@@ -69,8 +69,11 @@ impl Fixture {
         let get_vote = |clock| self.clock.get_vote(clock, self.now);
         let servers: Vec<_> = self.remote_clocks[..4].iter().filter_map(get_vote).collect();
         let manager = get_vote(&self.remote_clocks[4]);
-        let is_local_clock_sufficient = self.remote_clocks[0].get_sample().is_none();
-        self.clock.count_votes(Voters { servers: &servers, manager, is_local_clock_sufficient }, self.now);
+        let is_only_host = self.remote_clocks[0].get_sample().is_none();
+        self.clock.count_votes(
+            Voters { servers: &servers, manager, has_local_peer: is_only_host, is_only_host },
+            self.now,
+        );
     }
 
     #[track_caller]
@@ -117,6 +120,24 @@ fn tie_spans_both_clocks_until_a_third_decides() {
             fixture.assert_errors([0, 0]);
         }
     }
+}
+
+#[test]
+fn tie_ignores_a_clock_that_has_jumped_back_or_stood_still_but_not_one_that_drifts() {
+    for (local_error, peer_error, stop_ms) in [(-5_000, 0, 0), (0, -5_000, 0), (-5_000, 0, 5_000)] {
+        let mut fixture = Fixture::new(0, &[0], None);
+        fixture.run_for(2_000);
+        fixture.local_error = local_error;
+        fixture.advance_time(stop_ms, 0);
+        for duration_ms in [STEP_MS, 100_000] {
+            fixture.run_with_errors(local_error, &[peer_error], duration_ms);
+            fixture.assert_errors([0, 0]);
+        }
+    }
+    let mut fixture = Fixture::new(0, &[0], None);
+    fixture.run_for(2_000);
+    (1..=100).for_each(|step| fixture.run_with_errors(step * 10, &[0], STEP_MS));
+    fixture.assert_errors([0, 1_000]);
 }
 
 #[test]
@@ -221,12 +242,16 @@ fn interval_widens_by_the_possible_drift_while_no_other_clock_answers() {
 
 #[test]
 fn only_a_server_that_has_just_started_adopts_a_disputed_time() {
-    for (uptime_ms, earliest_error) in [(0, 0), (3_000, HOUR_MS)] {
-        let mut fixture = Fixture::new(HOUR_MS, &[HOUR_MS, 0], None);
+    let peer_errors = &[HOUR_MS, 0][..];
+    // The servers of one host would otherwise pass the time to each other for ever.
+    for (peer_errors, uptime_ms, earliest_error) in
+        [(peer_errors, 0, 0), (peer_errors, 3_000, HOUR_MS), (&[], 0, 0), (&[], 3_000, HOUR_MS)]
+    {
+        let mut fixture = Fixture::new(HOUR_MS, peer_errors, None);
         fixture.run_for(uptime_ms);
         let sample = ClockSample::new(fixture.true_time as WallTime, None, Duration::ZERO, fixture.now);
         fixture.clock.adopt_disputed_time(sample);
-        fixture.run_for(100_000);
+        fixture.run_for(10_000);
         fixture.assert_errors([earliest_error, HOUR_MS]);
     }
 }

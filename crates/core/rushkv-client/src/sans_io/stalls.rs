@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use rushkv_resp::native::Tag;
+use rushkv_resp::native::{DOUBTFUL_EXPIRY_REASON, Tag};
 use rushkv_resp::{Reply, parse_reply};
 use rushkv_types::{Duration, Instant};
 
@@ -66,6 +66,14 @@ impl<Token> ClientCore<Token> {
                 self.stalls.probes.insert(partition_index, (probe, self.calls.get_tag(probe)));
             }
         }
+    }
+
+    /// Returns whether the call that has just been refused must fail, because its server has already waited for the clocks.
+    pub(super) fn is_stalled_by_clocks(&self, index: CallIndex) -> bool {
+        self.settings.stall_timeout.is_some()
+            && self.calls.get_call(index).fails_in_stall
+            && self.calls.has_caller(index)
+            && self.last_obstacle.contains(DOUBTFUL_EXPIRY_REASON)
     }
 
     /// Counts it as progress if a probe waits behind the backlog of a connection that has been active since `time`.

@@ -22,17 +22,19 @@ impl Replicator {
                 voter.1 = ClockSample::select_later(voter.1, sample);
             }
         }
-        let is_local_clock_sufficient = voters.remove(&settings.info.host).is_some()
-            || (map.stores.iter()).all(|(&store, record)| {
-                record.info.host == settings.info.host || map.get_current_member(store).is_none()
-            });
+        let has_local_peer = voters.remove(&settings.info.host).is_some();
+        let is_only_host = (map.stores.iter()).all(|(&store, record)| {
+            record.info.host == settings.info.host || map.get_current_member(store).is_none()
+        });
         let (mut addresses, servers): (Vec<_>, Vec<_>) = voters.into_values().unzip();
         addresses.push(&settings.info.peer_address);
         let manager = clock
             .wall
             .get_vote(&manager.wall_clock, clock.now)
             .filter(|_| manager.is_leader_apart_from(&addresses));
-        clock.wall.count_votes(Voters { servers: &servers, manager, is_local_clock_sufficient }, clock.now);
+        clock
+            .wall
+            .count_votes(Voters { servers: &servers, manager, has_local_peer, is_only_host }, clock.now);
         if clock.wall.get_doubt() != Doubt::None {
             // An idle pair exchanges no frames, but each further clock may end the doubt.
             self.context.watch_linked_peers();

@@ -16,7 +16,11 @@ impl Server {
         header: &RequestHeader,
     ) -> Option<Wait> {
         host.count_event("server_doubtful_time");
-        if self.replicator.get_wall_clock().may_doubt_end_soon(self.now - header.received_at) {
+        let age = self.now - header.received_at;
+        // A library must not send a write again while it waits. Only the proxy knows whether a native call has such a write.
+        let is_overdue = age >= self.settings.reply_timeout
+            && (!header.origin.is_ordered() || self.clients.risks_resend(header.origin, self.now));
+        if !is_overdue && self.replicator.get_wall_clock().may_doubt_end_soon(age) {
             // The interval may be wide only because an idle server compares no clocks.
             self.replicator.watch_peers();
             return Some(Wait::Clocks);
