@@ -256,15 +256,11 @@ impl Simulation {
 
     /// Checks the recorded history against the model of the commands.
     pub fn check_client_history(&self, plan: &Plan) -> Result<(), Violation> {
-        // A wall clock that is behind may delay expiry. One that jumps ahead must have no effect.
-        let skew = Duration::from_millis(2 * MAX_WALL_CLOCK_SKEW_MS + self.injector.max_wall_clock_lag_ms);
+        // No wrong or stopped clock may move an expiry by more than skew and drift do.
+        let skew = Duration::from_millis(2 * MAX_WALL_CLOCK_SKEW_MS);
         let settings = CheckSettings {
             partition_count: plan.topology.partition_count,
             expiry_tolerance: skew + MAX_TTL / 10,
-            // After a stop, keys expire only once most of the compared clocks have been read again, or after 1 s.
-            max_expiry_delay: Duration::from_nanos(self.injector.compute_expiry_delay().0),
-            expiry_delay_end: self.injector.compute_expiry_delay().1,
-            late_ttl_origins: self.injector.late_ttl_origins.clone(),
             max_search_steps: 200_000_000,
             ..CheckSettings::default()
         };

@@ -7,7 +7,7 @@ use rushkv_types::{Duration, PartitionId, Version, get_hash_key, get_partition};
 use serde::Serialize;
 
 use super::command::Command;
-use super::model::{Expected, ExpiryTolerance};
+use super::model::Expected;
 use super::record::{History, Operation, Outcome, Reply, Timestamp};
 use super::scans::{derive_observations, find_page};
 use super::search::{Search, Verdict};
@@ -31,12 +31,6 @@ pub struct CheckSettings {
     /// How much earlier or later than its TTL a key may expire: the largest difference between the wall
     /// clocks of two servers, plus their drift over the longest TTL.
     pub expiry_tolerance: Duration,
-    /// How much later than `expiry_tolerance` allows a key may expire, because a server's time was behind.
-    pub max_expiry_delay: Duration,
-    /// The time by which every such delay has ended.
-    pub expiry_delay_end: Timestamp,
-    /// Times at which a server may have counted a TTL from a clock that was ahead, each with the error of that clock.
-    pub late_ttl_origins: Vec<(Timestamp, Duration)>,
     /// The search of one hash key is inconclusive after this many steps, plus 100 for each operation.
     pub max_search_steps: u64,
 }
@@ -47,9 +41,6 @@ impl Default for CheckSettings {
             partition_count: 2048,
             clock_error: Duration::ZERO,
             expiry_tolerance: Duration::ZERO,
-            max_expiry_delay: Duration::ZERO,
-            expiry_delay_end: 0,
-            late_ttl_origins: Vec::new(),
             max_search_steps: 5_000_000,
         }
     }
@@ -185,10 +176,9 @@ fn check_hash_key(
         operations.iter().filter_map(|operation| Call::parse_operation(operation, clock_error)).collect();
     remove_unused_watches(&mut calls);
     calls.sort_by_key(|call| (call.time.latest, call.reply.is_none()));
-    let error = (settings.expiry_tolerance + settings.clock_error + TIME_RESOLUTION).as_nanos() as u64;
-    let (max_delay, delay_end) = (settings.max_expiry_delay.as_nanos() as u64, settings.expiry_delay_end);
-    let late_origins = &settings.late_ttl_origins;
-    let mut search = Search::new(&calls, ExpiryTolerance { error, max_delay, delay_end, late_origins });
+    let expiry_tolerance =
+        (settings.expiry_tolerance + settings.clock_error + TIME_RESOLUTION).as_nanos() as u64;
+    let mut search = Search::new(&calls, expiry_tolerance);
     let verdict = search.find_linearization(settings.max_search_steps + 100 * calls.len() as u64);
     *step_count += search.step_count;
     let (kind, time, description) = match verdict {

@@ -29,7 +29,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use foldhash::fast::FixedState;
 use hashbrown::HashMap;
 
-use super::model::{Expected, ExpiryTolerance, Interval};
+use super::model::{Expected, Interval};
 use super::state::{Call, State};
 
 /// The steps of the full search before the limited ones run, and of each of those.
@@ -102,7 +102,7 @@ pub(super) struct Search<'a, 'b> {
     overlapping_calls: Vec<Vec<usize>>,
     /// For each call, the completed calls that precede it by version or in its pipeline.
     predecessors: Vec<Vec<usize>>,
-    expiry_tolerance: ExpiryTolerance<'b>,
+    expiry_tolerance: u64,
     /// Nodes with more [`Node::early_changes`] are dropped.
     early_change_limit: usize,
     /// The first node with the highest target.
@@ -120,7 +120,7 @@ pub(super) struct Search<'a, 'b> {
 
 impl<'a, 'b> Search<'a, 'b> {
     /// Prepares a search of `calls`, which must be sorted by the end of their time intervals.
-    pub fn new(calls: &'b [Call<'a>], expiry_tolerance: ExpiryTolerance<'b>) -> Self {
+    pub fn new(calls: &'b [Call<'a>], expiry_tolerance: u64) -> Self {
         let completed_count = calls.iter().filter(|call| call.reply.is_some()).count();
         let mut overlapping_calls = vec![Vec::new(); completed_count];
         for (index, call) in calls.iter().enumerate() {

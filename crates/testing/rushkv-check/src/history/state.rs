@@ -8,7 +8,7 @@ use foldhash::quality::FixedState;
 use rushkv_types::Version;
 
 use super::command::Command;
-use super::model::{Executor, Expected, ExpiryTolerance, Interval, Objects, VersionBound};
+use super::model::{Executor, Expected, Interval, Objects, VersionBound};
 use super::record::{Operation, Outcome, Reply, Timestamp};
 
 /// The error code of `RKV.IFVERSION` when the key has another version.
@@ -144,7 +144,7 @@ impl<'a> State<'a> {
         &self,
         call: &Call<'a>,
         time: Interval,
-        expiry_tolerance: ExpiryTolerance<'_>,
+        expiry_tolerance: u64,
     ) -> Vec<(Self, Expected)> {
         let mut states = vec![self.clone()];
         for key in &call.keys {
@@ -194,7 +194,7 @@ struct Transition<'a, 'b> {
     state: &'b mut State<'a>,
     call: &'b Call<'a>,
     time: Interval,
-    expiry_tolerance: ExpiryTolerance<'b>,
+    expiry_tolerance: u64,
 }
 
 impl<'a> Transition<'a, '_> {

@@ -1,9 +1,9 @@
 //! The effect of each kind of fault and outage.
 
 use rushkv_manager::admin::AdminRequest;
-use rushkv_types::{Duration, FeatureVersion, PartitionId, StoreState};
+use rushkv_types::{FeatureVersion, PartitionId, StoreState};
 
-use super::{Injector, MAX_WALL_CLOCK_SKEW_MS, Scope, Timer};
+use super::{Injector, Scope, Timer};
 use crate::clients::Polling;
 use crate::cluster::DiskLineage;
 use crate::driver::{
@@ -146,12 +146,7 @@ impl Injector {
     }
 
     fn shift_wall_clock(&mut self, world: &mut World, machine: Endpoint, shift_ms: i64, end_time: Time) {
-        let offset_ms = &mut world.clocks[machine].wall_offset_ms;
-        *offset_ms += shift_ms;
-        self.max_wall_clock_lag_ms = self.max_wall_clock_lag_ms.max((*offset_ms).min(0).unsigned_abs());
-        if shift_ms > MAX_WALL_CLOCK_SKEW_MS as i64 {
-            self.forward_jumps.push((end_time, Duration::from_millis(shift_ms.unsigned_abs())));
-        }
+        world.clocks[machine].wall_offset_ms += shift_ms;
         self.set_timer(world, end_time, Timer::RevertWallClock(machine, shift_ms));
         self.extend_undetectable_suspension(world, machine);
     }
@@ -163,28 +158,19 @@ impl Injector {
             state.suspension.start_wall_time = clock.read_wall(now);
             state.suspension.start_wall_offset_ms = clock.wall_offset_ms;
         }
-        self.suspend_machine(world, machine, now, end_time);
+        self.suspend_machine(world, machine, end_time);
         self.extend_undetectable_suspension(world, machine);
     }
 
-    /// Suspends `machine` until `end_time`. The period before `start_time` has been counted already.
-    pub(super) fn suspend_machine(
-        &mut self,
-        world: &mut World,
-        machine: Endpoint,
-        start_time: Time,
-        end_time: Time,
-    ) {
+    /// Suspends `machine` until `end_time`.
+    pub(super) fn suspend_machine(&mut self, world: &mut World, machine: Endpoint, end_time: Time) {
         let state = &mut self.machines[machine];
-        state.clock_stop += end_time - start_time;
         state.suspension.end_time = state.suspension.end_time.max(end_time);
-        self.clock_stops.record_stop(state.clock_stop, end_time);
         world.suspend_machine(machine, end_time);
     }
 
     fn stop_wall_clock(&mut self, world: &mut World, machine: Endpoint, end_time: Time) {
         world.clocks[machine].wall_stop_time = Some(world.now);
-        self.max_wall_clock_lag_ms = self.max_wall_clock_lag_ms.max((end_time - world.now) / MILLISECOND);
         self.set_timer(world, end_time, Timer::ResumeWallClock(machine));
     }
 

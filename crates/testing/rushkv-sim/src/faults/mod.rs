@@ -11,16 +11,13 @@ mod targets;
 use std::collections::BTreeSet;
 
 pub use policy::MAX_WALL_CLOCK_SKEW_MS;
-use rushkv_types::{Configuration, Duration, Random, StoreId, WallTime};
+use rushkv_types::{Configuration, Random, StoreId, WallTime};
 
 use crate::clients::{Clients, Operator, Polling};
 use crate::cluster::Cluster;
-use crate::driver::{Device, Endpoint, MICROSECOND, MILLISECOND, SECOND, Step, Time, World};
+use crate::driver::{Device, Endpoint, MICROSECOND, MILLISECOND, Step, Time, World};
 use crate::plan::{Fault, Plan, StopKind};
 use crate::report::Violation;
-
-/// How long after its correction a wrong clock may still count: the transit and the lifetime of a sample.
-const MAX_SAMPLE_DELAY: Time = 2 * SECOND;
 
 /// The parts of the simulation that a fault acts on.
 pub struct Scope<'a> {
@@ -52,22 +49,6 @@ enum Timer {
     ContinueFinalization(Time),
 }
 
-/// What the history check must know about stops of monotonic clocks.
-#[derive(Default)]
-struct ClockStops {
-    /// The longest total time for which one clock has stopped.
-    max_duration: Time,
-    /// The end of the last stop.
-    end_time: Time,
-}
-
-impl ClockStops {
-    fn record_stop(&mut self, total_duration: Time, end_time: Time) {
-        self.max_duration = self.max_duration.max(total_duration);
-        self.end_time = self.end_time.max(end_time);
-    }
-}
-
 /// The latest period in which a machine is suspended without interruption.
 #[derive(Default)]
 struct Suspension {
@@ -79,8 +60,6 @@ struct Suspension {
 /// The injector's state of one machine.
 #[derive(Default)]
 struct MachineState {
-    /// The total time for which the monotonic clock has stopped.
-    clock_stop: Time,
     suspension: Suspension,
     /// The supervisor does not start the node before this time.
     down_until: Time,
@@ -117,14 +96,6 @@ pub struct Injector {
     pub unavailable_machines: Vec<Endpoint>,
     /// The pairs of servers that an outage currently cuts off from each other, in both orders.
     cut_links: Vec<(Endpoint, Endpoint)>,
-    /// The largest amount by which any wall clock has been behind true time.
-    pub max_wall_clock_lag_ms: u64,
-    /// The stops of monotonic clocks so far.
-    clock_stops: ClockStops,
-    /// The end and the size of each shift of a wall clock ahead so far.
-    forward_jumps: Vec<(Time, Duration)>,
-    /// The times of the writes whose TTL may end late, each with its delay.
-    pub late_ttl_origins: Vec<(Time, Duration)>,
 }
 
 impl Injector {
@@ -144,23 +115,7 @@ impl Injector {
             end_time: 0,
             unavailable_machines: Vec::new(),
             cut_links: Vec::new(),
-            max_wall_clock_lag_ms: 0,
-            clock_stops: ClockStops::default(),
-            forward_jumps: Vec::new(),
-            late_ttl_origins: Vec::new(),
         }
-    }
-
-    /// Returns by how much, and until when, stopped monotonic clocks may delay an expiry.
-    pub fn compute_expiry_delay(&self) -> (Time, Time) {
-        (self.clock_stops.max_duration, self.clock_stops.end_time + SECOND)
-    }
-
-    /// Permits a TTL that starts at `time` to end late, if a wall clock has just been ahead. A server that compares only two
-    /// clocks cannot tell which one is wrong, and counts TTLs from the later.
-    fn record_tied_write(&mut self, time: Time) {
-        let jumps = self.forward_jumps.iter().filter(|(end_time, _)| time <= end_time + MAX_SAMPLE_DELAY);
-        self.late_ttl_origins.extend(jumps.map(|&(_, shift)| (time, shift)));
     }
 
     /// Starts the schedule now. Every fault ends by `end_time`.
@@ -230,9 +185,6 @@ impl Injector {
     /// Drains the probe hits, and schedules the faults that they trigger.
     pub fn handle_probe_hits(&mut self, world: &mut World) {
         for hit in std::mem::take(&mut world.probe_hits) {
-            if hit.name == "replication_write_with_tied_clocks" {
-                self.record_tied_write(hit.time);
-            }
             let mut triggered_faults = Vec::new();
             self.armed_faults.retain_mut(|(index, seen_probes)| {
                 let trigger = self.faults[*index].trigger.as_ref().expect("an armed fault has a trigger");

@@ -128,7 +128,7 @@ impl Injector {
             let extension_ms = start_wall_time + MAX_UNDETECTED_STEP_MS + 1 - end_wall_time;
             let text = format_args!("the suspension is extended by {extension_ms} ms");
             world.trace.add_note(world.now, Some(machine), None, text);
-            self.suspend_machine(world, machine, end_time, end_time + extension_ms * MILLISECOND);
+            self.suspend_machine(world, machine, end_time + extension_ms * MILLISECOND);
         }
     }
 

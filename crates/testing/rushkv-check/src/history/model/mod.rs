@@ -150,18 +150,8 @@ pub(super) struct Executor<'a, 'b> {
     pub objects: &'b mut Objects<'a>,
     /// When the command takes effect.
     pub time: Interval,
-    pub expiry_tolerance: ExpiryTolerance<'b>,
-}
-
-/// How far a deadline may be from the one that the reference clock implies, in nanoseconds.
-#[derive(Clone, Copy, Default)]
-pub(super) struct ExpiryTolerance<'a> {
-    pub error: u64,
-    /// An expiry may also be this much later, but not beyond `delay_end`.
-    pub max_delay: u64,
-    pub delay_end: u64,
-    /// A TTL that may have started at one of these times may end later by its duration.
-    pub late_origins: &'a [(u64, std::time::Duration)],
+    /// How far a deadline may be from the one that the reference clock implies, in nanoseconds.
+    pub expiry_tolerance: u64,
 }
 
 impl<'a> Executor<'a, '_> {
@@ -483,15 +473,9 @@ impl<'a> Executor<'a, '_> {
 
     fn compute_deadline(&self, ttl_ms: &str) -> Step<Interval> {
         let ttl = parse_integer(ttl_ms)?.unsigned_abs().saturating_mul(NANOSECONDS_PER_MILLISECOND);
-        let ExpiryTolerance { error, max_delay, delay_end, late_origins } = self.expiry_tolerance;
-        let late_origins =
-            late_origins.iter().filter(|(time, _)| (self.time.earliest..=self.time.latest).contains(time));
-        let origin_error = late_origins.map(|(_, error)| error.as_nanos() as u64).max().unwrap_or(0);
-        let latest = self.time.latest.saturating_add(ttl).saturating_add(origin_error);
-        let delay = max_delay.min(delay_end.saturating_sub(latest));
         Ok(Interval {
-            earliest: self.time.earliest.saturating_add(ttl).saturating_sub(error),
-            latest: latest.saturating_add(delay + error),
+            earliest: self.time.earliest.saturating_add(ttl).saturating_sub(self.expiry_tolerance),
+            latest: self.time.latest.saturating_add(ttl).saturating_add(self.expiry_tolerance),
         })
     }
 
