@@ -1,6 +1,7 @@
 //! The stall timeout, and the fences of uncertain writes.
 
 use rushkv_client::{CallError, FenceTable};
+use rushkv_resp::native::DOUBTFUL_EXPIRY_REASON;
 use rushkv_types::Duration;
 
 use crate::cluster::Cluster;
@@ -69,4 +70,20 @@ fn calls_of_all_clients_that_share_a_fence_wait_for_it() {
     writer.advance_time(1_000);
     reader.advance_time(50);
     assert!(matches!(reader.results[fenced_read], Some(Ok(_))));
+}
+
+#[test]
+fn write_with_a_doubtful_expiry_is_repeated_only_without_a_stall_timeout() {
+    let error: &str = format!("-TRYAGAIN partition 2 {DOUBTFUL_EXPIRY_REASON}\r\n").leak();
+    for (mut cluster, has_stall_timeout) in
+        [(start_cluster(&FenceTable::default()), true), (Cluster::start_connected(), false)]
+    {
+        cluster.servers[2].call_error = Some(error);
+        let write = cluster.submit_call(2, true);
+        cluster.advance_time(100);
+        assert_eq!(matches!(cluster.results[write], Some(Err(CallError::NotApplied(_)))), has_stall_timeout);
+        cluster.servers[2].call_error = None;
+        cluster.advance_time(1_000);
+        assert_eq!(matches!(cluster.results[write], Some(Ok(_))), !has_stall_timeout);
+    }
 }

@@ -3,6 +3,7 @@
 mod blocking;
 #[path = "../common/mod.rs"]
 mod common;
+mod doubtful_time;
 mod flush;
 mod lost_watches;
 mod mock_server;
