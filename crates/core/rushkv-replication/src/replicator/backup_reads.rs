@@ -94,6 +94,12 @@ impl Replicator {
         self.context.health.saturation.is_saturated(self.context.get_run_time())
     }
 
+    /// Returns whether the map includes every change that had committed at `arrival`. If not, asks the manager. Call it again in later turns.
+    pub fn confirm_map(&mut self, arrival: Arrival) -> bool {
+        self.context.confirmation.request_round(arrival.round);
+        self.context.confirmation.is_confirmed(arrival.round)
+    }
+
     /// Counts the manager's `answer`, which is a round and a revision, and any earlier one that the map has reached.
     pub(super) fn record_confirmation(&mut self, answer: Option<(u64, u64)>) {
         // The managers from before a rebuild do not know the later changes.

@@ -18,6 +18,7 @@ use rushkv_types::{
 use serde::{Deserialize, Serialize};
 
 use crate::Server;
+use crate::compat::keyspace_scope::MapConfirmation;
 use crate::compat::scan_cursors::{get_slot, is_cluster_cursor};
 use crate::executor::execution::Submission;
 use crate::executor::request::{Destination, Operation, Origin, visit_commands};
@@ -79,7 +80,7 @@ struct SentRequest {
     partition: PartitionId,
     reply_kind: ReplyKind,
     frame: Vec<u8>,
-    started_at: Instant,
+    timeout_at: Instant,
     sent_at: Instant,
 }
 
@@ -88,16 +89,31 @@ pub(crate) struct ForwardedScans {
     sent_requests: BTreeMap<u64, SentRequest>,
     /// The peer address that awaits each reply of this server.
     reply_addresses: BTreeMap<u64, Address>,
+    pub(crate) map_confirmations: Vec<MapConfirmation>,
     random: Random,
 }
 
 impl ForwardedScans {
     pub(crate) fn new(random: Random) -> Self {
-        Self { sent_requests: BTreeMap::new(), reply_addresses: BTreeMap::new(), random }
+        Self {
+            sent_requests: BTreeMap::new(),
+            reply_addresses: BTreeMap::new(),
+            map_confirmations: Vec::new(),
+            random,
+        }
+    }
+
+    pub(crate) fn draw_request_id(&mut self) -> u64 {
+        self.random.draw_u64()
     }
 
     pub(crate) fn has_sent_request(&self) -> bool {
-        !self.sent_requests.is_empty()
+        !self.sent_requests.is_empty() || !self.map_confirmations.is_empty()
+    }
+
+    /// Returns the connection for which this server has sent the request with `request_id`, if it has.
+    pub(crate) fn find_requester(&self, request_id: u64) -> Option<ConnectionId> {
+        self.sent_requests.get(&request_id).map(|request| request.connection)
     }
 }
 
@@ -119,10 +135,6 @@ fn is_final_reply(kind: ReplyKind, reply: &[u8]) -> bool {
     }
 }
 
-fn create_task_origin(connection: ConnectionId) -> Origin {
-    Origin { destination: Destination::Task, ..Origin::new_ordered(connection) }
-}
-
 impl Server {
     /// Sends `frame` to the other members and targets of `partition`.
     fn send_frame_to_members(&self, host: &mut dyn Host, partition: PartitionId, frame: &[u8]) {
@@ -137,21 +149,25 @@ impl Server {
         }
     }
 
-    /// Asks the primary of `partition` for the page at `position`, and passes the reply to the task of `connection`.
+    /// Asks the primary of `partition`, which may be this server, for its first page from `position` on. Passes the reply to the scan of `connection`.
     pub(crate) fn request_page(
         &mut self,
         host: &mut dyn Host,
         connection: ConnectionId,
+        request_id: u64,
         (partition, position): (PartitionId, u64),
         command: &[u8],
     ) {
-        host.count_event("server_key_scan_forwarded");
-        let (cluster, request_id) = (self.replicator.get_cluster(), self.forwarded_scans.random.draw_u64());
+        if !self.is_map_primary(partition) {
+            host.count_event("server_key_scan_forwarded");
+        }
+        let cluster = self.replicator.get_cluster();
         let reply_address = &self.settings.replication.info.peer_address;
         let message = Message::Page { cluster, request_id, reply_address, partition, position, command };
         let frame = encode_frame(FrameKind::KeyScan, &message);
-        let (reply_kind, started_at, sent_at) = (ReplyKind::Page, self.now, self.now);
-        let request = SentRequest { connection, partition, reply_kind, frame, started_at, sent_at };
+        let (reply_kind, timeout_at, sent_at) =
+            (ReplyKind::Page, self.now + self.settings.hold_timeout, self.now);
+        let request = SentRequest { connection, partition, reply_kind, frame, timeout_at, sent_at };
         self.transmit_request(host, request_id, request);
     }
 
@@ -162,8 +178,9 @@ impl Server {
         connection: ConnectionId,
         partition: PartitionId,
         operation: PartitionOperation,
+        timeout: Duration,
     ) {
-        let (cluster, request_id) = (self.replicator.get_cluster(), self.forwarded_scans.random.draw_u64());
+        let (cluster, request_id) = (self.replicator.get_cluster(), self.forwarded_scans.draw_request_id());
         let reply_address = &self.settings.replication.info.peer_address;
         let message = Message::Operation { cluster, request_id, reply_address, partition, operation };
         let frame = encode_frame(FrameKind::KeyScan, &message);
@@ -171,8 +188,8 @@ impl Server {
             PartitionOperation::Count => ReplyKind::Count,
             PartitionOperation::Flush { .. } => ReplyKind::Status,
         };
-        let (started_at, sent_at) = (self.now, self.now);
-        let request = SentRequest { connection, partition, reply_kind, frame, started_at, sent_at };
+        let (timeout_at, sent_at) = (self.now + timeout, self.now);
+        let request = SentRequest { connection, partition, reply_kind, frame, timeout_at, sent_at };
         self.transmit_request(host, request_id, request);
     }
 
@@ -194,20 +211,34 @@ impl Server {
 
     /// Repeats or ends the requests that have no reply.
     pub(crate) fn retransmit_forwarded_scans(&mut self, host: &mut dyn Host) {
+        self.poll_map_confirmations(host);
         let is_due =
             |_: &u64, request: &mut SentRequest| self.now - request.sent_at >= RETRANSMISSION_INTERVAL;
         let due_requests: Vec<_> = self.forwarded_scans.sent_requests.extract_if(.., is_due).collect();
         for (request_id, request) in due_requests {
-            // A flush must end before its library repeats it, because the application then writes again.
-            let timeout = match request.reply_kind {
-                ReplyKind::Status => self.settings.reply_timeout,
-                ReplyKind::Page | ReplyKind::Count => self.settings.hold_timeout,
-            };
-            if self.now - request.started_at >= timeout {
-                let message = format!("TRYAGAIN partition {} has no primary that answers", request.partition);
-                self.send_error(host, create_task_origin(request.connection), message);
+            if self.now >= request.timeout_at {
+                let reply =
+                    format!("-TRYAGAIN partition {} has no primary that answers\r\n", request.partition);
+                self.finish_forwarded_request(host, request_id, &request, reply.as_bytes());
             } else if self.clients.get_connection(request.connection).is_some() {
                 self.transmit_request(host, request_id, request);
+            }
+        }
+    }
+
+    fn finish_forwarded_request(
+        &mut self,
+        host: &mut dyn Host,
+        request_id: u64,
+        request: &SentRequest,
+        reply: &[u8],
+    ) {
+        match request.reply_kind {
+            ReplyKind::Page => self.handle_page_reply(host, request.connection, request_id, reply),
+            ReplyKind::Count | ReplyKind::Status => {
+                let origin =
+                    Origin { destination: Destination::Task, ..Origin::new_ordered(request.connection) };
+                self.send_reply(host, origin, Version::NONE, reply);
             }
         }
     }
@@ -278,7 +309,7 @@ impl Server {
                 if sent_requests.get(&request_id).is_some_and(|sent| is_final_reply(sent.reply_kind, reply))
                     && let Some(request) = sent_requests.remove(&request_id)
                 {
-                    self.send_reply(host, create_task_origin(request.connection), Version::NONE, reply);
+                    self.finish_forwarded_request(host, request_id, &request, reply);
                 }
             }
             Ok(Message::Token { cluster, token, position, used_cursor }) => {

@@ -1,16 +1,19 @@
-//! Decides when `SCAN`, `KEYS` and `DBSIZE` may cover only the partitions that this server leads, its *share*.
+//! Decides when `DBSIZE` may cover only the partitions that this server leads, its *share*.
 //!
-//! A stock client sends these commands to each server of a slot map of any age, at any pace, and possibly on new connections. The
+//! A stock client sends it to each server of a slot map of any age, at any pace, and possibly on new connections. The
 //! shares add up to the cluster only if all of them follow one assignment of primaries, the one in that slot map. A server can know
 //! that in two cases: no other assignment has ever existed, or the connection has itself requested the current one, with
 //! `CLUSTER NODES`. `CLUSTER SLOTS` proves nothing, because libraries send it on shared connections, also between two servers of a count.
+//! In both cases the manager must confirm the local map, because the client may have a newer one from another server.
 //!
-//! Otherwise `SCAN` and `KEYS` cover the whole cluster, so each server returns each key, and `DBSIZE` fails. A flush always covers
-//! the whole cluster. See `journal/complete-scans.md`.
+//! Otherwise `DBSIZE` fails. `SCAN`, `KEYS` and flushes always cover the whole cluster. See `journal/complete-scans.md`.
 
-use rushkv_types::{ClusterMap, Epoch, PartitionId};
+use rushkv_replication::Arrival;
+use rushkv_types::driver::Host;
+use rushkv_types::{ClusterMap, Epoch, PartitionId, Version};
 
 use crate::Server;
+use crate::executor::request::Origin;
 use crate::frontend::local::Invocation;
 
 pub(crate) const COUNT_REFUSAL: &str = "ERR a primary has changed since the creation of the cluster, so a sum of DBSIZE over the servers \
@@ -27,16 +30,22 @@ impl Assignment {
 }
 
 /// Returns whether no partition of `map` has ever changed its primary.
-pub(crate) fn is_first_assignment(map: &ClusterMap) -> bool {
+fn is_first_assignment(map: &ClusterMap) -> bool {
     map.partitions.iter().all(|configuration| configuration.primary_epoch == Epoch::FIRST)
 }
 
 /// The partitions that a command covers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Scope {
-    /// Those that this server leads. The result is valid only if the assignment is still this one at the end.
+    /// Those that this server leads. A count is valid only if the assignment is still this one at the end.
     Share(Assignment),
     Cluster,
+}
+
+/// A task that waits until the local map includes every change that had committed at `arrival`.
+pub(crate) struct MapConfirmation {
+    origin: Origin,
+    arrival: Arrival,
 }
 
 impl Server {
@@ -44,20 +53,37 @@ impl Server {
         Assignment::from_map(self.replicator.get_map())
     }
 
-    /// Returns the scope of `KEYS`, or of a page of `SCAN`.
-    pub(crate) fn choose_scan_scope(&self, call: &mut Invocation<'_>) -> Scope {
-        // A client may take a replica port for a replica of any primary.
-        match is_first_assignment(self.replicator.get_map()) && !call.host.is_replica_port(call.connection) {
-            true => Scope::Share(self.compute_assignment()),
-            false => Scope::Cluster,
-        }
+    /// Returns the share that `DBSIZE` may cover if the manager confirms the map, or `None` if it could be the wrong one for the caller.
+    pub(crate) fn find_countable_share(&mut self, call: &mut Invocation<'_>) -> Option<Scope> {
+        let assignment = self.compute_assignment();
+        let is_listed = self.get_caller(call).listed_assignment == Some(assignment);
+        (is_listed || is_first_assignment(self.replicator.get_map())).then_some(Scope::Share(assignment))
     }
 
-    /// Returns the share that `DBSIZE` may cover, or `None` if it could be the wrong one for the caller.
-    pub(crate) fn find_proven_share(&mut self, call: &mut Invocation<'_>) -> Option<Scope> {
-        let (assignment, scan_scope) = (self.compute_assignment(), self.choose_scan_scope(call));
-        let is_listed = self.get_caller(call).listed_assignment == Some(assignment);
-        (is_listed || scan_scope != Scope::Cluster).then_some(Scope::Share(assignment))
+    /// Sends `OK` to the task of `origin` once the manager has confirmed the map, or an error after the hold timeout.
+    pub(crate) fn request_map_confirmation(&mut self, origin: Origin) {
+        let arrival = self.replicator.get_arrival(self.now);
+        self.replicator.confirm_map(arrival);
+        self.forwarded_scans.map_confirmations.push(MapConfirmation { origin, arrival });
+    }
+
+    /// Answers the confirmed and the timed-out calls of [`Self::request_map_confirmation`].
+    pub(crate) fn poll_map_confirmations(&mut self, host: &mut dyn Host) {
+        for confirmation @ MapConfirmation { origin, arrival } in
+            std::mem::take(&mut self.forwarded_scans.map_confirmations)
+        {
+            if self.replicator.confirm_map(arrival) {
+                self.send_reply(host, origin, Version::NONE, b"+OK\r\n");
+            } else if self.now - arrival.time >= self.settings.hold_timeout {
+                self.send_error(
+                    host,
+                    origin,
+                    "TRYAGAIN no manager has confirmed the primaries; use RKV.DBSIZE",
+                );
+            } else {
+                self.forwarded_scans.map_confirmations.push(confirmation);
+            }
+        }
     }
 
     /// Yields the partitions of `scope` from `first_partition` on.

@@ -12,7 +12,7 @@ use crate::executor::tasks::CURSOR_SLOT_SHIFT;
 
 /// A position is a slot and a 32-bit hash.
 const POSITION_BITS: u32 = 46;
-/// The tag of the cursors for one partition, or for the share of a server.
+/// The tag of the cursors for one partition.
 const PARTITION_TAG: u64 = 0;
 /// The tags of a position and of a token, in a scan of the whole cluster.
 const CLUSTER_TAG: u64 = 63;
@@ -73,7 +73,7 @@ impl ScanCursors {
         self.create_token(first_token, 1 << CURSOR_SLOT_SHIFT, position)
     }
 
-    /// Returns a cursor of `RKV.PARTITION`, or of the scan of a share, that continues at `position`.
+    /// Returns a cursor of `RKV.PARTITION` that continues at `position`.
     ///
     /// A token never exceeds `position`, because it counts as a position once its user has no key prefixes.
     /// It shows only the slot and the bit length of the hash.
@@ -143,11 +143,6 @@ pub(crate) fn get_slot_start(cursor: u64) -> u64 {
 /// Returns whether all pages before `cursor` have covered the whole cluster.
 pub(crate) fn is_cluster_cursor(cursor: u64) -> bool {
     matches!(get_tag(cursor), CLUSTER_TAG | CLUSTER_TOKEN_TAG)
-}
-
-/// Returns whether `cursor` is 0, or belongs to one partition or to the share of a server.
-pub(crate) fn is_partition_cursor(cursor: u64) -> bool {
-    get_tag(cursor) == PARTITION_TAG
 }
 
 #[cfg(test)]

@@ -2,6 +2,7 @@
 
 pub(crate) mod backup_reads;
 pub(crate) mod blocking;
+pub(crate) mod broadcasts;
 pub(crate) mod commits;
 mod doubtful_time;
 pub(crate) mod execution;

@@ -1,18 +1,14 @@
-//! Commands that are answered from the replies of internal requests: WATCH, and the commands that cover
-//! many partitions.
+//! Commands that are answered from the replies of internal requests: WATCH, scans, and [`crate::executor::broadcasts`].
 //!
 //! A connection has at most one task, and executes nothing else until it ends. The internal requests are
 //! held, timed out and checked against the lease like any other.
 //!
-//! The position of a SCAN is a slot and a hash, so it stays valid when primaries change.
-//! [`crate::compat::keyspace_scope`] says which partitions a command covers.
+//! SCAN and KEYS cover the whole cluster. Their position is a slot and a hash, so it stays valid when primaries change.
 
+use std::collections::VecDeque;
 use std::ops::ControlFlow;
 
-use rushkv_commands::{
-    Command, MAX_REPLY_BYTES, RANDOM_KEY_PAGE_SIZE, RandomKeySearch, SYNTAX_ERROR, ScanOptions,
-    resolve_command,
-};
+use rushkv_commands::{MAX_REPLY_BYTES, RANDOM_KEY_PAGE_SIZE, RandomKeySearch, ScanOptions, resolve_command};
 use rushkv_replication::Arrival;
 use rushkv_resp::limits::check_limit;
 use rushkv_resp::{Protocol, Reply, ReplyWriter, encode_request, parse_integer, parse_reply};
@@ -21,18 +17,23 @@ use rushkv_types::driver::{ConnectionId, Host};
 use rushkv_types::{PartitionId, SLOT_COUNT, Slot, Version, get_partition, get_slot_range};
 
 use crate::Server;
-use crate::compat::forwarded_scans::{FORWARDED_REQUEST_BYTES, PartitionOperation};
-use crate::compat::keyspace_scope::{COUNT_REFUSAL, Scope};
-use crate::compat::scan_cursors::{get_slot_start, is_cluster_cursor, is_partition_cursor, needs_token};
+use crate::compat::forwarded_scans::FORWARDED_REQUEST_BYTES;
+use crate::compat::keyspace_scope::Scope;
+use crate::compat::scan_cursors::{get_slot_start, is_cluster_cursor, needs_token};
+use crate::executor::broadcasts::Broadcast;
 use crate::executor::execution::Submission;
-use crate::executor::request::{Destination, Operation, Origin, Request, visit_commands};
+use crate::executor::request::{Destination, Operation, Origin, Request};
 use crate::frontend::connection::Barrier;
 use crate::frontend::local::{CommandResult, Invocation};
 
 /// The position of the slot in a SCAN cursor.
 pub(crate) const CURSOR_SLOT_SHIFT: u32 = 32;
 /// The number of partitions after which SCAN returns although it has found fewer keys than COUNT.
-const MAX_PARTITIONS_PER_SCAN: usize = 32;
+const MAX_PARTITIONS_PER_SCAN: usize = 256;
+/// The limit of the pages that one scan has requested and not used.
+const MAX_PAGE_REQUEST_COUNT: usize = 64;
+/// The same limit per page that a SCAN has used. It bounds the work that is discarded when the SCAN returns.
+const PAGE_REQUESTS_PER_USED_PAGE: usize = 4;
 
 /// A command in progress.
 pub(crate) struct Task {
@@ -44,18 +45,11 @@ pub(crate) struct Task {
 pub(crate) enum TaskKind {
     /// WATCH, whose state is in the transaction of its connection.
     Watch,
-    /// DBSIZE or FLUSHALL: the same operation on all partitions in parallel.
-    Broadcast {
-        operation: PartitionOperation,
-        scope: Scope,
-        remaining_count: usize,
-        sum: u64,
-        error: Option<String>,
-    },
+    Broadcast(Broadcast),
     Scan(Scan),
 }
 
-/// SCAN, KEYS or RANDOMKEY: one page after another.
+/// SCAN, KEYS or RANDOMKEY. It uses pages in the order of their positions, and requests those of several partitions at once.
 pub(crate) struct Scan {
     /// The SCAN command that carries the options.
     frame: Vec<u8>,
@@ -64,10 +58,11 @@ pub(crate) struct Scan {
     /// The client's cursor.
     cursor: u64,
     scope: Scope,
-    /// The arrival of the command. One confirmation of it by each peer covers all pages.
+    /// The arrival of the command. One confirmation of it by each peer covers all local pages.
     arrival: Arrival,
-    /// The partition and the position of the page in progress.
-    partition: PartitionId,
+    /// The requests whose pages are unused, ordered by partition. All but the first are for the start of their partitions.
+    page_requests: VecDeque<PageRequest>,
+    /// The position of the next page.
     position: u64,
     page_count: usize,
     key_count: usize,
@@ -76,61 +71,41 @@ pub(crate) struct Scan {
     random_key_search: Option<RandomKeySearch>,
 }
 
+struct PageRequest {
+    request_id: u64,
+    partition: PartitionId,
+    reply: Option<Vec<u8>>,
+}
+
+impl Scan {
+    /// Returns the number of pages that should be in progress. For SCAN, it is the estimate of those that COUNT still requires.
+    fn compute_request_limit(&self) -> usize {
+        let Some(sufficient_key_count) = self.sufficient_key_count else {
+            return if self.random_key_search.is_some() { 1 } else { MAX_PAGE_REQUEST_COUNT };
+        };
+        let missing_key_count = sufficient_key_count.saturating_sub(self.key_count);
+        (missing_key_count.saturating_mul(self.page_count).div_ceil(self.key_count.max(1)))
+            .min(self.page_count * PAGE_REQUESTS_PER_USED_PAGE)
+            .min(MAX_PARTITIONS_PER_SCAN.saturating_sub(self.page_count))
+            .min(MAX_PAGE_REQUEST_COUNT)
+    }
+}
+
 impl Task {
     pub(crate) fn get_memory_bytes(&self) -> usize {
         match &self.kind {
             TaskKind::Watch => 0,
-            TaskKind::Broadcast { remaining_count, .. } => remaining_count * FORWARDED_REQUEST_BYTES,
-            TaskKind::Scan(scan) => scan.frame.len() + scan.encoded_keys.capacity(),
+            TaskKind::Broadcast(broadcast) => broadcast.get_memory_bytes(),
+            TaskKind::Scan(scan) => {
+                let request_bytes = FORWARDED_REQUEST_BYTES + scan.frame.len();
+                let page_bytes = scan
+                    .page_requests
+                    .iter()
+                    .map(|request| request.reply.as_ref().map_or(request_bytes, Vec::len));
+                scan.frame.len() + scan.encoded_keys.capacity() + page_bytes.sum::<usize>()
+            }
         }
     }
-}
-
-pub(crate) fn run_dbsize(server: &mut Server, call: &mut Invocation<'_>) -> CommandResult {
-    server.get_partition_count()?;
-    if call.host.is_replica_port(call.connection) {
-        return Err("ERR a replica port stands for several primaries; use RKV.DBSIZE".into());
-    }
-    let scope = server.find_proven_share(call).ok_or(COUNT_REFUSAL)?;
-    broadcast_operation(server, call, PartitionOperation::Count, scope)
-}
-
-pub(crate) fn run_cluster_dbsize(server: &mut Server, call: &mut Invocation<'_>) -> CommandResult {
-    broadcast_operation(server, call, PartitionOperation::Count, Scope::Cluster)
-}
-
-pub(crate) fn run_flush(server: &mut Server, call: &mut Invocation<'_>) -> CommandResult {
-    match call.arguments {
-        [_] => {}
-        [_, mode] if mode.eq_ignore_ascii_case(b"sync") || mode.eq_ignore_ascii_case(b"async") => {}
-        _ => return Err(SYNTAX_ERROR.into()),
-    }
-    // The client may have repeated the flush elsewhere during a freeze of this server, and written again.
-    if server.is_command_abandoned(call.connection) {
-        return Err("TIMEDOUT the flush waited too long before its start; the request was not applied".into());
-    }
-    let expires_at =
-        server.replicator.get_wall_time(server.now) + server.settings.reply_timeout.as_millis() as u64;
-    broadcast_operation(server, call, PartitionOperation::Flush { expires_at }, Scope::Cluster)
-}
-
-fn broadcast_operation(
-    server: &mut Server,
-    call: &mut Invocation<'_>,
-    operation: PartitionOperation,
-    scope: Scope,
-) -> CommandResult {
-    server.get_partition_count()?;
-    let partitions: Vec<_> = server.iter_scope(scope, PartitionId::FIRST).collect();
-    // The extra reply below ends the task also when there is no partition.
-    let remaining_count = partitions.len() + 1;
-    let kind = TaskKind::Broadcast { operation, scope, remaining_count, sum: 0, error: None };
-    let origin = server.begin_task(call.connection, kind);
-    for partition in partitions {
-        server.request_operation(call.host, call.connection, partition, operation);
-    }
-    server.send_reply(call.host, origin, Version::NONE, b":0\r\n");
-    Ok(())
 }
 
 pub(crate) fn run_scan(server: &mut Server, call: &mut Invocation<'_>) -> CommandResult {
@@ -157,17 +132,14 @@ fn begin_scan(
 ) -> CommandResult {
     server.get_partition_count()?;
     let is_restricted = server.has_key_prefixes(call.connection);
-    let position = server.scan_cursors.find_position(cursor, is_restricted).unwrap_or(get_slot_start(cursor));
-    let (position, scope) = match server.choose_scan_scope(call) {
-        _ if random_key_search.is_some() => (cursor, Scope::Share(server.compute_assignment())),
-        _ if is_cluster_cursor(cursor) => (position, Scope::Cluster),
-        scope @ Scope::Share(_) if is_partition_cursor(cursor) => (position, scope),
-        _ if cursor == 0 => (0, Scope::Cluster),
-        // The earlier pages have covered only a share.
-        _ => {
-            server.write_scan_restart(&mut call.writer);
-            return Ok(());
-        }
+    let (position, scope) = if random_key_search.is_some() {
+        (cursor, Scope::Share(server.compute_assignment()))
+    } else if is_cluster_cursor(cursor) {
+        let position = server.scan_cursors.find_position(cursor, is_restricted);
+        (position.unwrap_or(get_slot_start(cursor)), Scope::Cluster)
+    } else {
+        // The pages before any other cursor, such as one of 0.3.0, may have skipped partitions.
+        (0, Scope::Cluster)
     };
     let mut frame = Vec::new();
     encode_request(&mut frame, arguments);
@@ -177,7 +149,7 @@ fn begin_scan(
         cursor,
         scope,
         arrival: server.replicator.get_arrival(server.now),
-        partition: PartitionId::FIRST,
+        page_requests: VecDeque::new(),
         position,
         page_count: 0,
         key_count: 0,
@@ -209,10 +181,11 @@ impl Server {
         Origin { destination: Destination::Task, ..origin }
     }
 
-    /// Returns the arrival of the command for which `origin` requests a page, if it does.
+    /// Returns the arrival of the local command for which `origin` requests a page, if it does.
     #[inline]
     pub(crate) fn find_scan_arrival(&self, origin: Origin) -> Option<Arrival> {
-        let id = (origin.destination == Destination::Task).then_some(origin.connection)?;
+        let Destination::Peer(request_id) = origin.destination else { return None };
+        let id = self.forwarded_scans.find_requester(request_id)?;
         match &self.clients.get_connection(id)?.task.as_ref()?.kind {
             TaskKind::Scan(scan) => Some(scan.arrival),
             _ => None,
@@ -224,58 +197,100 @@ impl Server {
         let (reply, _) = parse_reply(reply_bytes).ok().flatten().expect("the server encoded the reply");
         let connection = self.clients.modify_connection(id).expect("the task has a connection");
         let Task { origin, kind } = *connection.task.take().expect("an internal request has a task");
-        let is_redirect = reply.as_error().is_some_and(|message| message.starts_with(b"MOVED"));
-        let reply_error = reply.as_error().map(|message| String::from_utf8_lossy(message).into_owned());
-        match (kind, reply.as_array()) {
-            (TaskKind::Watch, versions) => self.continue_watch(host, origin, versions, reply_bytes),
-            (TaskKind::Scan(scan), Some([cursor, keys])) => {
-                self.add_scan_page(host, origin, scan, cursor, keys)
-            }
-            (TaskKind::Scan(scan), _) if is_redirect => self.continue_scan(host, origin, scan),
-            (TaskKind::Scan(_), _) => {
-                self.send_error(host, origin, reply_error.expect("a reply is a page or an error"))
-            }
-            (TaskKind::Broadcast { operation, scope, remaining_count, sum, error }, _) => {
-                let (sum, error) = (sum + reply.as_integer().unwrap_or(0) as u64, error.or(reply_error));
-                match (remaining_count - 1, operation, error) {
-                    (0, _, _) if !self.is_scope_valid(scope) => self.send_error(host, origin, COUNT_REFUSAL),
-                    (0, PartitionOperation::Flush { .. }, None) => {
-                        self.send_reply(host, origin, Version::NONE, b"+OK\r\n")
-                    }
-                    (0, PartitionOperation::Flush { .. }, Some(error)) => {
-                        self.send_error(
-                            host,
-                            origin,
-                            format!(
-                                "UNCERTAIN only some partitions were flushed: {}",
-                                error.trim_start_matches("UNCERTAIN ")
-                            ),
-                        );
-                    }
-                    (0, _, None) => {
-                        self.send_reply(host, origin, Version::NONE, format!(":{sum}\r\n").as_bytes())
-                    }
-                    (0, _, Some(error)) => self.send_error(host, origin, error),
-                    (remaining_count, _, error) => {
-                        self.store_task(
-                            origin,
-                            TaskKind::Broadcast { operation, scope, remaining_count, sum, error },
-                        );
-                    }
+        match kind {
+            TaskKind::Watch => self.continue_watch(host, origin, reply.as_array(), reply_bytes),
+            TaskKind::Broadcast(broadcast) => self.add_broadcast_reply(host, origin, broadcast, &reply),
+            TaskKind::Scan(_) => unreachable!("a page has a request id"),
+        }
+    }
+
+    /// Passes a page or an error to the scan of connection `id`, unless that scan has ended.
+    pub(crate) fn handle_page_reply(
+        &mut self,
+        host: &mut dyn Host,
+        id: ConnectionId,
+        request_id: u64,
+        reply: &[u8],
+    ) {
+        let Some(connection) = self.clients.modify_connection(id) else { return };
+        let Some(task) = connection.task.take_if(|task| matches!(task.kind, TaskKind::Scan(_))) else {
+            return;
+        };
+        let Task { origin, kind: TaskKind::Scan(mut scan) } = *task else {
+            unreachable!("the task is a scan")
+        };
+        if let Some(request) = scan.page_requests.iter_mut().find(|request| request.request_id == request_id)
+        {
+            request.reply = Some(reply.to_vec());
+        }
+        self.continue_scan(host, origin, scan);
+    }
+
+    /// Uses the pages that have arrived, and then either replies or requests further ones.
+    fn continue_scan(&mut self, host: &mut dyn Host, origin: Origin, mut scan: Scan) {
+        loop {
+            let Some(partition) = self.find_scan_partition(&scan) else {
+                if scan.random_key_search.is_none() {
+                    return self.finish_scan(host, origin, &scan, true);
                 }
+                scan.position = 0;
+                match self.add_random_key_page(host, origin, &mut scan, &[]) {
+                    ControlFlow::Continue(()) => continue,
+                    ControlFlow::Break(()) => return,
+                }
+            };
+            while scan.page_requests.pop_front_if(|request| request.partition < partition).is_some() {}
+            let is_ready =
+                |request: &mut PageRequest| request.partition == partition && request.reply.is_some();
+            let Some(page) = scan.page_requests.pop_front_if(is_ready).and_then(|request| request.reply)
+            else {
+                return self.request_pages(host, origin, scan, partition);
+            };
+            if self.add_scan_page(host, origin, &mut scan, partition, &page).is_break() {
+                return;
             }
         }
     }
 
+    /// Requests the next page of `scan`, which is in `partition`, and the first pages of the following partitions.
+    fn request_pages(&mut self, host: &mut dyn Host, origin: Origin, mut scan: Scan, partition: PartitionId) {
+        let mut new_requests = Vec::new();
+        if scan.page_requests.front().is_none_or(|request| request.partition != partition) {
+            let request_id = self.forwarded_scans.draw_request_id();
+            scan.page_requests.push_front(PageRequest { request_id, partition, reply: None });
+            new_requests.push((request_id, partition));
+        }
+        while scan.page_requests.len() < scan.compute_request_limit()
+            && let Some(last) = scan.page_requests.back()
+            && let Some(partition) = self.find_nonempty_partition(&scan, PartitionId(last.partition.0 + 1))
+        {
+            let request_id = self.forwarded_scans.draw_request_id();
+            scan.page_requests.push_back(PageRequest { request_id, partition, reply: None });
+            new_requests.push((request_id, partition));
+        }
+        let (frame, position) = (scan.frame.clone(), scan.position);
+        // A local error is delivered before `request_page` returns.
+        self.store_task(origin, TaskKind::Scan(scan));
+        for (request_id, partition) in new_requests {
+            self.request_page(host, origin.connection, request_id, (partition, position), &frame);
+        }
+    }
+
+    /// Adds the `page` of `partition` to `scan`. Returns `Break` if that has answered the command.
     fn add_scan_page(
         &mut self,
         host: &mut dyn Host,
         origin: Origin,
-        mut scan: Scan,
-        cursor: &Reply<'_>,
-        keys: &Reply<'_>,
-    ) {
-        // The primary that supplied a forwarded page does not know the user.
+        scan: &mut Scan,
+        partition: PartitionId,
+        page: &[u8],
+    ) -> ControlFlow<()> {
+        let (reply, _) = parse_reply(page).ok().flatten().expect("the page has been validated");
+        let Some([cursor, keys]) = reply.as_array() else {
+            self.send_error(host, origin, reply.as_error().expect("a reply is a page or an error"));
+            return ControlFlow::Break(());
+        };
+        // The primary that supplied the page does not know the user.
         let identity = self.get_identity(origin.connection);
         let keys = keys.as_array().expect("a page has an array of keys").iter().filter_map(Reply::as_bytes);
         let keys: Vec<_> = keys.filter(|key| self.check_key(identity, key).is_ok()).collect();
@@ -284,110 +299,76 @@ impl Server {
         (scan.key_count, scan.page_count) = (scan.key_count + keys.len(), scan.page_count + 1);
         let limit_bytes = MAX_REPLY_BYTES.min(self.settings.client_buffer_bytes / 4);
         if let Err(error) = check_limit("reply", scan.encoded_keys.len(), limit_bytes) {
-            return self.send_error(host, origin, format!("ERR {error}; use SCAN"));
+            self.send_error(host, origin, format!("ERR {error}; use SCAN"));
+            return ControlFlow::Break(());
         }
         let page_cursor = cursor.as_bytes().and_then(parse_integer).expect("a page has a cursor") as u64;
-        let slots = get_slot_range(scan.partition, self.replicator.get_map().get_partition_count());
+        let slots = get_slot_range(partition, self.replicator.get_map().get_partition_count());
         scan.position =
             if page_cursor == 0 { u64::from(slots.end) << CURSOR_SLOT_SHIFT } else { page_cursor };
         if scan.random_key_search.is_some() {
-            let position = scan.position;
-            return self.continue_random_key_search(host, origin, scan, &keys, position);
+            return self.add_random_key_page(host, origin, scan, &keys);
         }
         let is_sufficient = scan.sufficient_key_count.is_some_and(|key_count| {
             page_cursor != 0 || scan.key_count >= key_count || scan.page_count >= MAX_PARTITIONS_PER_SCAN
         });
-        if is_sufficient && self.find_scan_partition(&scan).is_some() {
-            return self.finish_scan(host, origin, scan, false);
+        if is_sufficient && self.find_scan_partition(scan).is_some() {
+            self.finish_scan(host, origin, scan, false);
+            return ControlFlow::Break(());
         }
-        self.continue_scan(host, origin, scan);
+        ControlFlow::Continue(())
     }
 
-    /// Returns the first partition at or after the position of `scan` that it covers and that may have keys.
+    /// Returns the partition of the next page of `scan`, if there is one.
     fn find_scan_partition(&self, scan: &Scan) -> Option<PartitionId> {
         let slot = Some(scan.position >> CURSOR_SLOT_SHIFT).filter(|&slot| slot < SLOT_COUNT.into())?;
         let first_partition = get_partition(slot as Slot, self.replicator.get_map().get_partition_count());
+        self.find_nonempty_partition(scan, first_partition)
+    }
+
+    /// Returns the first partition from `first_partition` on that `scan` covers and that may have keys.
+    fn find_nonempty_partition(&self, scan: &Scan, first_partition: PartitionId) -> Option<PartitionId> {
         self.iter_scope(scan.scope, first_partition).find(|&partition| {
             self.store.get_key_count(partition) != Some(0)
                 || !self.replicator.has_lease(partition, scan.arrival.time)
         })
     }
 
-    fn continue_scan(&mut self, host: &mut dyn Host, origin: Origin, mut scan: Scan) {
-        let Some(partition) = self.find_scan_partition(&scan) else {
-            return match scan.random_key_search {
-                Some(_) => self.continue_random_key_search(host, origin, scan, &[], 0),
-                None => self.finish_scan(host, origin, scan, true),
-            };
-        };
-        scan.partition = partition;
-        let (frame, position) = (scan.frame.clone(), scan.position);
-        let origin = self.store_task(origin, TaskKind::Scan(scan));
-        if !self.is_map_primary(partition) {
-            return self.request_page(host, origin.connection, (partition, position), &frame);
-        }
-        let submit = |commands: &[Command<'_>]| {
-            self.submit_operation(
-                host,
-                partition,
-                Submission::new(origin, Operation::ScanKeys(position), &frame, commands),
-            );
-        };
-        visit_commands(&frame, submit).expect("the SCAN command has been validated");
-    }
-
-    fn continue_random_key_search(
+    /// Passes the `keys` before the position of `scan` to its search. Returns `Break` if that has answered the command.
+    fn add_random_key_page(
         &mut self,
         host: &mut dyn Host,
         origin: Origin,
-        mut scan: Scan,
+        scan: &mut Scan,
         keys: &[&[u8]],
-        cursor: u64,
-    ) {
-        match scan.random_key_search.as_mut().expect("the command is RANDOMKEY").add_page(keys, cursor) {
-            ControlFlow::Continue(position) => self.continue_scan(host, origin, Scan { position, ..scan }),
-            ControlFlow::Break(key) => {
+    ) -> ControlFlow<()> {
+        let search = scan.random_key_search.as_mut().expect("the command is RANDOMKEY");
+        // A request for a partition that was skipped as empty belongs to the former position.
+        scan.page_requests.clear();
+        search.add_page(keys, scan.position).map_continue(|position| scan.position = position).map_break(
+            |key| {
                 let connection =
                     self.clients.get_connection(origin.connection).expect("the task has a connection");
                 let mut reply = Vec::new();
                 ReplyWriter::new(&mut reply, connection.protocol).write_optional_bulk(key.as_deref());
                 self.send_reply(host, origin, Version::NONE, &reply);
-            }
-        }
+            },
+        )
     }
 
-    /// Writes a page without keys, whose cursor starts a scan of the whole cluster.
-    fn write_scan_restart(&mut self, writer: &mut ReplyWriter<'_>) {
-        writer.write_array_header(2);
-        writer.write_bulk(self.scan_cursors.create_cluster_cursor(0, false).to_string());
-        writer.write_array_header(0);
-    }
-
-    fn finish_scan(&mut self, host: &mut dyn Host, origin: Origin, scan: Scan, is_complete: bool) {
+    fn finish_scan(&mut self, host: &mut dyn Host, origin: Origin, scan: &Scan, is_complete: bool) {
         self.scan_cursors.release_cursor(scan.cursor);
-        let mut reply = Vec::new();
-        let mut writer = ReplyWriter::new(&mut reply, Protocol::Resp2);
-        if !self.is_scope_valid(scan.scope) {
-            if scan.sufficient_key_count.is_none() {
-                let (scope, encoded_keys) = (Scope::Cluster, Vec::new());
-                return self.continue_scan(
-                    host,
-                    origin,
-                    Scan { scope, position: 0, key_count: 0, encoded_keys, ..scan },
-                );
-            }
-            self.write_scan_restart(&mut writer);
-            return self.send_reply(host, origin, Version::NONE, &reply);
-        }
         let is_restricted = self.has_key_prefixes(origin.connection);
-        let cursor = match scan.scope {
-            _ if is_complete => 0,
-            Scope::Share(_) => self.scan_cursors.create_partition_cursor(scan.position, is_restricted),
-            Scope::Cluster => self.scan_cursors.create_cluster_cursor(scan.position, is_restricted),
+        let cursor = if is_complete {
+            0
+        } else {
+            self.scan_cursors.create_cluster_cursor(scan.position, is_restricted)
         };
-        if is_cluster_cursor(cursor) && needs_token(scan.position, is_restricted) {
+        if !is_complete && needs_token(scan.position, is_restricted) {
             self.announce_token(host, cursor, scan.position, scan.cursor);
         }
+        let mut reply = Vec::new();
+        let mut writer = ReplyWriter::new(&mut reply, Protocol::Resp2);
         if scan.sufficient_key_count.is_some() {
             writer.write_array_header(2);
             writer.write_bulk(cursor.to_string());
@@ -413,8 +394,7 @@ impl Server {
         let mut writer = ReplyWriter::new(&mut reply, Protocol::Resp2);
         writer.write_array_header(2);
         let (origin, position) = (request.header.origin, page.next_cursor.unwrap_or(0));
-        let is_restricted =
-            origin.destination != Destination::Task && self.has_key_prefixes(origin.connection);
+        let is_restricted = self.has_key_prefixes(origin.connection);
         if is_restricted {
             self.scan_cursors.release_cursor(options.cursor);
         }

@@ -19,7 +19,7 @@ use rushkv_types::{
     SLOT_COUNT, Slot, StoreId, StoreInfo, get_slot_range,
 };
 
-use crate::compat::keyspace_scope::{Assignment, is_first_assignment};
+use crate::compat::keyspace_scope::Assignment;
 
 /// A manager repeats its report every 2 s.
 const HEALTH_LIFETIME: Duration = Duration::from_secs(5);
@@ -343,12 +343,11 @@ fn format_info(map: &ClusterMap, failed_slot_count: u32) -> String {
     let serving_count = slot_count - failed_count;
     let state = if serving_count == 0 { "fail" } else { "ok" };
     let Assignment(current_epoch) = Assignment::from_map(map);
-    // GLIDE repeats its scan of a server whose epoch has changed. That is needed only if the scan has covered a share.
-    let own_epoch = 1 + u8::from(!is_first_assignment(map));
+    // The own epoch is constant, because GLIDE repeats its scan of a server after each change.
     format!(
         "cluster_state:{state}\r\ncluster_slots_assigned:{slot_count}\r\ncluster_slots_ok:{serving_count}\r\n\
          cluster_slots_pfail:0\r\ncluster_slots_fail:{failed_count}\r\ncluster_known_nodes:{}\r\ncluster_size:{}\r\n\
-         cluster_current_epoch:{current_epoch}\r\ncluster_my_epoch:{own_epoch}\r\n",
+         cluster_current_epoch:{current_epoch}\r\ncluster_my_epoch:1\r\n",
         groups.len(),
         groups.values().filter(|ranges| !ranges.is_empty()).count(),
     )

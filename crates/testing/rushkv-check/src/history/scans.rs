@@ -14,19 +14,13 @@ use rushkv_types::{PartitionId, Slot, Version, compute_slot, get_partition};
 use super::command::Command;
 use super::record::{History, Operation, Outcome, Reply, Request};
 
-/// A cursor of `SCAN` is a tag above a position of this many bits.
-const POSITION_BITS: u32 = 46;
-/// The tag of a scan of the whole cluster.
-const CLUSTER_SCAN_TAG: u64 = 63;
-
 /// The names that a scan covers.
 #[derive(Clone, Copy)]
 enum Scope<'a> {
     /// The keys with a prefix in one partition.
     Partition(PartitionId, &'a str),
-    /// The keys with a prefix, in the whole cluster if the cursor of the last page has its tag. Otherwise they may be only those of
-    /// the partitions that a server leads, so a page covers the partitions of its keys, between its two cursors.
-    Server(&'a str),
+    /// The keys with a prefix in the whole cluster.
+    Cluster(&'a str),
     /// No name. The reply may be a key that the history does not write.
     RandomKey,
     /// The elements of a key, and the command that reads the item which follows each element in a page, if any.
@@ -48,8 +42,8 @@ impl<'a> ScanCommand<'a> {
             ["RKV.PARTITION", partition, "SCAN", cursor, "MATCH", pattern] => {
                 (Scope::Partition(partition.parse().ok()?, pattern.strip_suffix('*')?), cursor)
             }
-            ["SCAN", cursor, "MATCH", pattern, ..] => (Scope::Server(pattern.strip_suffix('*')?), cursor),
-            ["KEYS", pattern, ..] => (Scope::Server(pattern.strip_suffix('*')?), "0"),
+            ["SCAN", cursor, "MATCH", pattern, ..] => (Scope::Cluster(pattern.strip_suffix('*')?), cursor),
+            ["KEYS", pattern, ..] => (Scope::Cluster(pattern.strip_suffix('*')?), "0"),
             ["RANDOMKEY", ..] => (Scope::RandomKey, "0"),
             ["SSCAN", key, cursor, ..] => (Scope::Collection(key, None), cursor),
             ["HSCAN", key, cursor, ..] => (Scope::Collection(key, Some("HGET")), cursor),
@@ -103,7 +97,7 @@ pub(super) fn derive_observations(history: &History, partition_count: u32) -> Ve
     let (mut observations, mut counts, mut invoked_at) = (Vec::new(), BTreeMap::new(), 0);
     for (operation, (ScanCommand { scope, cursor, .. }, (next_cursor, mut items))) in pages {
         items.retain(|key| !matches!(scope, Scope::RandomKey) || slots.contains_key(key));
-        if is_first_cursor(scope, cursor) {
+        if cursor == "0" {
             (counts, invoked_at) = (BTreeMap::new(), operation.invoked_at);
         }
         let list_keys = |prefix, is_covered: &dyn Fn(Slot) -> bool| {
@@ -114,18 +108,9 @@ pub(super) fn derive_observations(history: &History, partition_count: u32) -> Ve
                 .collect()
         };
         let covered_names: BTreeSet<&str> = match scope {
-            Scope::Server(prefix) if ends_cluster_scan(cursor, next_cursor) => list_keys(prefix, &|_| true),
-            Scope::Server(prefix) => {
-                let find_partition =
-                    |key: &&str| get_partition(compute_slot(key.as_bytes()), partition_count);
-                let partitions: BTreeSet<_> = items.iter().map(find_partition).collect();
-                list_keys(prefix, &|slot| {
-                    partitions.contains(&get_partition(slot, partition_count))
-                        && is_slot_between(slot, cursor, next_cursor)
-                })
-            }
             Scope::RandomKey => BTreeSet::new(),
             _ if next_cursor != "0" => BTreeSet::new(),
+            Scope::Cluster(prefix) => list_keys(prefix, &|_| true),
             Scope::Partition(partition, prefix) => {
                 list_keys(prefix, &|slot| get_partition(slot, partition_count) == partition)
             }
@@ -161,24 +146,6 @@ pub(super) fn derive_observations(history: &History, partition_count: u32) -> Ve
         }));
     }
     observations
-}
-
-/// After a change of primary, a server starts its scan again for the whole cluster.
-fn is_first_cursor(scope: Scope<'_>, cursor: &str) -> bool {
-    cursor == "0"
-        || matches!(scope, Scope::Server(_)) && cursor.parse() == Ok(CLUSTER_SCAN_TAG << POSITION_BITS)
-}
-
-fn ends_cluster_scan(cursor: &str, next_cursor: &str) -> bool {
-    next_cursor == "0"
-        && cursor.parse::<u64>().is_ok_and(|cursor| cursor >> POSITION_BITS == CLUSTER_SCAN_TAG)
-}
-
-/// Returns whether all of `slot` lies between two cursors of `SCAN`, which have a slot in bits 32 to 45.
-fn is_slot_between(slot: Slot, cursor: &str, next_cursor: &str) -> bool {
-    let [start, end] =
-        [cursor, next_cursor].map(|text| text.parse::<u64>().unwrap_or(0) % (1 << POSITION_BITS));
-    start <= u64::from(slot) << 32 && (end == 0 || u64::from(slot) < end >> 32)
 }
 
 /// Returns, for each key that may have been written, a superset of the names of its elements.

@@ -171,7 +171,7 @@ fn commands_for_all_servers_are_complete_or_fail_with_slot_maps_of_any_age() {
 }
 
 #[test]
-fn shares_add_up_without_duplicates_until_a_primary_changes() {
+fn counts_of_a_new_cluster_add_up_and_each_scan_covers_it() {
     let mut script = start_empty_cluster(1);
     write_keys_at_all_servers(&mut script);
     let (mut counts, mut scanned_counts) = (Vec::new(), Vec::new());
@@ -180,7 +180,7 @@ fn shares_add_up_without_duplicates_until_a_primary_changes() {
         counts.push(script.execute_in_session(session, "DBSIZE").parse::<usize>().unwrap());
         scanned_counts.push(scan_to_end(&mut script, session, "0", Vec::new()));
     }
-    assert_eq!((counts.iter().sum::<usize>(), &counts), (KEY_COUNT, &scanned_counts));
+    assert_eq!((counts.iter().sum::<usize>(), scanned_counts), (KEY_COUNT, vec![KEY_COUNT; counts.len()]));
 }
 
 #[test]
@@ -247,15 +247,68 @@ fn count_of_a_share_needs_the_current_primaries_on_its_connection() {
 }
 
 #[test]
-fn epoch_of_a_server_changes_when_its_scans_stop_covering_a_share() {
+fn count_of_a_share_needs_a_manager() {
     let mut script = Script::start_cluster(1, |_| {});
-    let [_, backup, _] = script.get_members();
-    let fetch_epoch = |script: &mut Script| {
-        execute_on_new_connection(script, backup, "CLUSTER INFO").split_once("my_epoch").unwrap().1.to_owned()
-    };
-    let former_epoch = fetch_epoch(&mut script);
-    replace_primary(&mut script, CRASH);
-    assert_ne!(fetch_epoch(&mut script), former_epoch);
+    write_keys(&mut script);
+    let session = script.open_session(script.get_primary());
+    assert_eq!(script.execute_in_session(session, "FLUSHALL"), "OK");
+    script.inject_fault(&MANAGERS, FaultKind::Freeze, 10_000);
+    script.run_for(1);
+    assert_eq!(script.execute_in_session(session, "DBSIZE"), "TRYAGAIN");
+    assert_eq!(script.execute_in_session(session, "RKV.DBSIZE"), "0");
+}
+
+#[test]
+fn flush_before_the_finalization_has_no_effect_unless_all_primaries_answer() {
+    let mut script = Script::start_cluster(1, |plan| {
+        (plan.has_upgrade, plan.topology.server_count, plan.topology.partition_count) = (true, 4, 12)
+    });
+    let servers = Vec::from_iter(list_primaries(&script));
+    let session = script.open_session(servers[0]);
+    assert_eq!(script.execute_in_session(session, "FLUSHALL"), "OK");
+    write_keys_at_all_servers(&mut script);
+    script.cut_link(&servers[..1], &servers[1..2], 2_000);
+    assert_eq!(script.execute_in_session(session, "FLUSHALL"), "TIMEDOUT");
+    script.run_for(5_000);
+    assert_eq!(script.execute_in_session(session, "RKV.DBSIZE"), KEY_COUNT.to_string());
+}
+
+/// Starts a cluster whose flush has three batches, and returns it with one server.
+fn start_cluster_with_three_batches() -> (Script, Endpoint) {
+    let script = Script::start_cluster(1, |plan| {
+        (plan.topology.partition_count, plan.tuning.max_requests_per_turn) = (12, 2)
+    });
+    let server = script.get_primary();
+    (script, server)
+}
+
+#[test]
+fn flush_that_progresses_may_exceed_the_reply_timeout() {
+    let (mut script, server) = start_cluster_with_three_batches();
+    let servers: Vec<_> = script.simulation.cluster.get_servers().collect();
+    let session = script.open_session(server);
+    script.impair_link(&servers, &servers, LinkEffect::DelayMs(150), 10_000);
+    let start_time = script.simulation.world.now;
+    assert_eq!(script.execute_in_session(session, "FLUSHALL"), "OK");
+    assert!(script.simulation.world.now - start_time > 1_500 * MILLISECOND);
+}
+
+#[test]
+fn flush_starts_no_batch_after_a_freeze() {
+    let (mut script, server) = start_cluster_with_three_batches();
+    let servers: Vec<_> = script.simulation.cluster.get_servers().collect();
+    let session = script.open_session(server);
+    script.impair_link(&servers, &servers, LinkEffect::DelayMs(20), 100);
+    script.send_lines(session, "FLUSHALL");
+    script.run_for(60);
+    script.inject_fault(&[server], FaultKind::Freeze, 3_000);
+    script.run_for(2_000);
+    // The key is in the third batch.
+    let mut others = servers.into_iter().filter(|&other| other != server);
+    assert!(others.any(|other| execute_on_new_connection(&mut script, other, "SET foo 1") == "OK"));
+    assert_eq!(script.read_session_text(session), "UNCERTAIN");
+    script.run_for(3_000);
+    assert_eq!(execute_on_new_connection(&mut script, server, "KEYS foo").matches("foo").count(), 1);
 }
 
 #[test]
@@ -300,26 +353,25 @@ fn count_and_flush_fail_while_a_partition_is_unreachable() {
 }
 
 #[test]
-#[should_panic(expected = "the client misses keys")]
-fn known_issue_client_that_drops_an_unscanned_server_misses_keys_at_the_first_failover() {
+fn client_that_drops_an_unscanned_server_misses_no_key_at_the_first_failover() {
     let mut script = start_empty_cluster(1);
     write_keys_at_all_servers(&mut script);
-    let (mut servers, mut key_count) = (list_primaries(&script), 0);
+    let mut servers = list_primaries(&script);
     let last_server = servers.pop_last().unwrap();
     for &server in &servers {
         let session = script.open_session(server);
-        key_count += scan_to_end(&mut script, session, "0", Vec::new());
+        assert_eq!(scan_to_end(&mut script, session, "0", Vec::new()), KEY_COUNT);
+        script.send_lines(session, "KEYS scanned:*");
+        assert_eq!(list_texts(&script.read_session_reply(session)).len(), KEY_COUNT);
     }
     script.inject_fault(&[last_server], CRASH, 5_000);
     script.run_for(3_000);
     // The client reloads the slot map, and finds no server that it has not scanned.
     assert_eq!(list_primaries(&script), servers);
-    assert_eq!(key_count, KEY_COUNT, "the client misses keys");
 }
 
 #[test]
-#[should_panic(expected = "the client misses keys")]
-fn known_issue_count_misses_keys_while_no_listed_server_has_heard_of_the_first_failover() {
+fn count_fails_while_no_listed_server_has_heard_of_the_first_failover() {
     let mut script = Script::start_cluster(1, |plan| plan.topology.server_count = 4);
     write_keys(&mut script);
     let members @ [primary, first, second] = script.get_members();
@@ -332,11 +384,11 @@ fn known_issue_count_misses_keys_while_no_listed_server_has_heard_of_the_first_f
     script.wait_until(|script| script.list_members().first().is_some_and(|&member| member != primary));
     // A client that loads the slot map from `informed_server` lists only the new primary.
     let new_primary = script.get_primary();
-    assert_ne!(execute_on_new_connection(&mut script, new_primary, "DBSIZE"), "0", "the client misses keys");
+    assert_eq!(execute_on_new_connection(&mut script, new_primary, "DBSIZE"), "ERR");
 }
 
 #[test]
-fn one_confirmation_covers_all_partitions_of_a_scan() {
+fn scans_request_the_pages_of_many_partitions_at_once() {
     let mut script = Script::start_cluster(1, |plan| plan.topology.partition_count = 64);
     let servers: Vec<_> = script.simulation.cluster.get_servers().collect();
     script.impair_link(&servers, &servers, LinkEffect::DelayMs(5), 3_000);
@@ -346,4 +398,9 @@ fn one_confirmation_covers_all_partitions_of_a_scan() {
     assert_eq!(script.execute_in_session(session, "KEYS absent:*"), "[]");
     let round_trip_count = (script.simulation.world.now - start_time) / (10 * MILLISECOND);
     assert!(round_trip_count <= 3, "KEYS took {round_trip_count} round trips");
+    // SCAN has 1, 4, 20 and then all pages in progress. Each takes one round trip to its primary, and one for its confirmation.
+    let start_time = script.simulation.world.now;
+    assert_eq!(script.execute_in_session(session, "SCAN 0 MATCH absent:* COUNT 1000"), r#"["0",[]]"#);
+    let round_trip_count = (script.simulation.world.now - start_time) / (10 * MILLISECOND);
+    assert!(round_trip_count <= 9, "SCAN took {round_trip_count} round trips");
 }

@@ -114,7 +114,7 @@ fn watch_ignores_an_earlier_expiry_or_deletion() {
 }
 
 #[test]
-fn each_key_is_served_and_scanned_by_exactly_one_server() {
+fn each_key_is_served_and_counted_by_one_server_and_scanned_by_all() {
     let cluster =
         TestCluster::start_without_failover(ClusterSettings { server_count: 3, ..Default::default() });
     let addresses = cluster.list_addresses();
@@ -130,9 +130,10 @@ fn each_key_is_served_and_scanned_by_exactly_one_server() {
             assert!(get_owner(0) == get_owner(1) && get_owner(1) == get_owner(2), "{}", keys[*index]);
             get_owner(0) == address
         };
-        let expected_keys: BTreeSet<_> =
-            (0..keys.len()).filter(is_owned).map(|index| keys[index].clone()).collect();
-        let (mut cursor, mut scanned_keys) = ("0".to_owned(), Vec::new());
+        let owned_key_count = (0..keys.len()).filter(is_owned).count();
+        let expected_keys: BTreeSet<_> = keys.iter().cloned().collect();
+        // An unknown cursor starts the scan, like 0.
+        let (mut cursor, mut scanned_keys) = ("12345678901234".to_owned(), Vec::new());
         loop {
             let reply = client.execute_command(&format!("SCAN {cursor} COUNT 7")).replace(['[', ']'], "");
             let mut words = reply.split_whitespace().map(str::to_owned);
@@ -145,11 +146,7 @@ fn each_key_is_served_and_scanned_by_exactly_one_server() {
         scanned_keys.sort();
         assert!(scanned_keys.iter().eq(&expected_keys));
         assert_eq!(client.execute_command("KEYS key:*").split(' ').count(), expected_keys.len());
-        client.assert_replies(&[
-            ("DBSIZE", &expected_keys.len().to_string()),
-            // An unknown cursor starts a scan of the whole cluster.
-            ("SCAN 18446744073709551615", &format!("[{} []]", 63_u64 << 46)),
-        ]);
+        assert_eq!(client.execute_command("DBSIZE"), owned_key_count.to_string());
         let nodes = client.execute_command("CLUSTER NODES");
         let own_line = nodes.lines().find(|line| line.contains("myself,master")).unwrap();
         assert!(own_line.starts_with(&format!("{} {address}@", client.execute_command("CLUSTER MYID"))));

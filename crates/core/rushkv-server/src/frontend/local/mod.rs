@@ -18,7 +18,7 @@ pub use self::information::REDIS_VERSION;
 use crate::Server;
 use crate::admin::{exports, monitoring};
 use crate::executor::request::Origin;
-use crate::executor::tasks;
+use crate::executor::{broadcasts, tasks};
 use crate::frontend::connection::Connection;
 use crate::frontend::input::Caller;
 use crate::frontend::transaction;
@@ -67,9 +67,9 @@ fn find_handler(name: &str) -> Option<Handler> {
         "slowlog" => information::run_slowlog,
         "rkv.hot" => information::run_hot,
         "rkv.history" => monitoring::run_history,
-        "dbsize" => tasks::run_dbsize,
-        "rkv.dbsize" => tasks::run_cluster_dbsize,
-        "flushall" | "flushdb" => tasks::run_flush,
+        "dbsize" => broadcasts::run_dbsize,
+        "rkv.dbsize" => broadcasts::run_cluster_dbsize,
+        "flushall" | "flushdb" => broadcasts::run_flush,
         "keys" => tasks::run_keys,
         "randomkey" => tasks::run_randomkey,
         "scan" => tasks::run_scan,
