@@ -536,6 +536,7 @@ impl Node for Server {
         let export_deadline = self.exports.expire_idle(host, self.now);
         let phase_deadline = self.advance_phase(host);
         self.run_scheduled_connections(host);
+        self.poll_map_confirmations(host);
         if self.store.is_write_throttled() {
             host.record_engine_backlog();
         }

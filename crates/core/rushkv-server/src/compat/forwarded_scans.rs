@@ -211,7 +211,6 @@ impl Server {
 
     /// Repeats or ends the requests that have no reply.
     pub(crate) fn retransmit_forwarded_scans(&mut self, host: &mut dyn Host) {
-        self.poll_map_confirmations(host);
         let is_due =
             |_: &u64, request: &mut SentRequest| self.now - request.sent_at >= RETRANSMISSION_INTERVAL;
         let due_requests: Vec<_> = self.forwarded_scans.sent_requests.extract_if(.., is_due).collect();

@@ -63,12 +63,15 @@ impl Server {
     /// Sends `OK` to the task of `origin` once the manager has confirmed the map, or an error after the hold timeout.
     pub(crate) fn request_map_confirmation(&mut self, origin: Origin) {
         let arrival = self.replicator.get_arrival(self.now);
-        self.replicator.confirm_map(arrival);
         self.forwarded_scans.map_confirmations.push(MapConfirmation { origin, arrival });
     }
 
     /// Answers the confirmed and the timed-out calls of [`Self::request_map_confirmation`].
+    #[inline]
     pub(crate) fn poll_map_confirmations(&mut self, host: &mut dyn Host) {
+        if self.forwarded_scans.map_confirmations.is_empty() {
+            return;
+        }
         for confirmation @ MapConfirmation { origin, arrival } in
             std::mem::take(&mut self.forwarded_scans.map_confirmations)
         {
