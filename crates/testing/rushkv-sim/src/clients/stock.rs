@@ -182,6 +182,11 @@ impl Session for StockClient {
         if preceding_reply_count > 0 {
             encode_request(&mut link.output, &["READONLY"]);
         }
+        // The connection may still have the watch of an abandoned transaction.
+        if watch.is_some() && link.watch.is_some() && link.watch != watch {
+            preceding_reply_count += 1;
+            encode_request(&mut link.output, &["UNWATCH"]);
+        }
         if request.is_transaction() {
             preceding_reply_count += 1 + request.get_commands().len() - usize::from(watch.is_some());
             encode_request(&mut link.output, &["MULTI"]);
@@ -189,10 +194,7 @@ impl Session for StockClient {
             encode_request(&mut link.output, &["EXEC"]);
             link.watch = None;
         } else if let Some(key) = watched_key {
-            if std::mem::replace(&mut link.watch, watch).is_some() {
-                preceding_reply_count += 1;
-                encode_request(&mut link.output, &["UNWATCH"]);
-            }
+            link.watch = watch;
             // A second key of the same slot, which nothing writes, must not change the outcome.
             let other_key = &format!("{key}.unused");
             match self.random.draw_below(4) {
