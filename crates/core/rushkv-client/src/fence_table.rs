@@ -33,8 +33,9 @@ impl FenceTable {
         FenceGuard { table: self.clone(), scope }
     }
 
+    /// Returns whether any uncertain write, or any return of popped items, is unfinished.
     #[inline]
-    pub(crate) fn has_fences(&self) -> bool {
+    pub fn has_fences(&self) -> bool {
         self.0.has_fences.load(Ordering::SeqCst)
     }
 

@@ -24,6 +24,7 @@ mod export;
 mod glob;
 mod growth;
 mod handlers;
+mod item_return;
 mod list;
 mod mutation;
 mod once;
@@ -53,6 +54,7 @@ pub use glob::{match_glob, match_glob_until};
 pub use handlers::blocking::{BlockingCondition, BlockingMode};
 pub use handlers::dump::check_value_sizes;
 pub use handlers::versions::VERSION_OFFSET_KEY;
+pub use item_return::{ItemReturn, PopSource};
 pub use mutation::{
     Change, DecodeError, MUTATION_FORMAT_VERSION, Mutation, MutationBuffer, decode_mutations,
 };

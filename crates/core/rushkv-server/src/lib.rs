@@ -29,7 +29,8 @@ mod server;
 mod settings;
 
 pub use admin::statistics::{Metric, ServerCounters, ServerStatistics};
-pub use compat::resend_risk::ResendRisk;
+
+pub use compat::resend_risk::{ResendRisk, UnfinishedWork};
 pub use frontend::local::{REDIS_VERSION, write_hello_reply};
 pub use frontend::single_shard::execute_single_shard_command;
 pub use frontend::users::{DEFAULT_USER_NAME, InvalidPasswordHash, PasswordHash, SALT_BYTES, User, UserRole};

@@ -42,7 +42,7 @@ const TIME_SLICE: Duration = Duration::from_micros(600);
 /// A node is unhealthy if its event loop does not answer within this time.
 const REPORT_TIMEOUT: Duration = Duration::from_secs(1);
 /// The time that a node has to hand over its work after a shutdown request.
-const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(30);
+pub const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// The sockets and options of a [`Driver`].
 pub struct DriverSettings {

@@ -35,7 +35,7 @@ pub use absent_engine::AbsentEngine;
 pub use affinity::{LoopCpu, list_allowed_cpus, set_allowed_cpus};
 pub use data_directory::DataDirectory;
 pub use disk::{DAMAGE_ERRNOS, DIRECT_ALIGNMENT, FileDisk, is_unreadable};
-pub use event_loop::{Driver, DriverHandle, DriverSettings};
+pub use event_loop::{Driver, DriverHandle, DriverSettings, SHUTDOWN_TIMEOUT};
 pub use idle_priority::{IdlePriority, are_cores_saturated, enable_idle_priority, get_starvation_count};
 pub use lanes::SharedStorage;
 pub use listener::{

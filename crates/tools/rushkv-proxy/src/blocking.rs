@@ -30,17 +30,10 @@ pub enum InputState {
     Unknown,
     /// The state has stayed unknown after a wait, for lack of memory for the input. The command fails.
     Unreadable,
-    /// The input has ended right after the request, as that of a client that only shuts down its sending side does. The
-    /// command may pop, but not wait.
-    JustEnded,
-    /// The command may neither pop nor wait.
+    /// The proxy is stopping. The current attempt may finish, but the command may not wait.
+    Stopping,
+    /// The command may neither pop nor wait. The items of an attempt in progress are put back.
     Ended,
-}
-
-impl InputState {
-    fn has_ended(self) -> bool {
-        matches!(self, Self::JustEnded | Self::Ended)
-    }
 }
 
 /// The progress of a blocking command.
@@ -100,7 +93,7 @@ impl BlockedCommand<'_> {
             };
             let is_ready = tokio::select! {
                 biased;
-                () = self.wait_for_input_state(InputState::has_ended) => None,
+                () = self.wait_for_input_state(|state| matches!(state, InputState::Stopping | InputState::Ended)) => None,
                 is_ready = wait => Some(is_ready?),
             };
             self.was_interrupted = is_ready.is_none();

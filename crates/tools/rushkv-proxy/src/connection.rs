@@ -4,22 +4,25 @@ use std::cell::Cell;
 use std::future::poll_fn;
 use std::io;
 use std::pin::{Pin, pin};
+use std::rc::Rc;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
 use rushkv_client::ReplyAllowance;
+use rushkv_commands::resolve_command;
 use rushkv_resp::limits::{MAX_REQUEST_BYTES, MAX_UNAUTHENTICATED_BYTES};
-use rushkv_resp::{ParsedRequest, RequestParser};
+use rushkv_resp::{ParsedRequest, RequestParser, split_arguments};
 use rushkv_runtime::read_clock;
-use rushkv_server::ResendRisk;
+use rushkv_server::{ResendRisk, UnfinishedWork};
 use tokio::io::{AsyncRead, AsyncWrite};
-use tokio::time::{Instant, Sleep, sleep, timeout};
+use tokio::time::{Sleep, sleep, timeout};
 
 use super::blocking::{BlockingPhase, InputState};
 use super::budget::{MemoryAccount, Pressure, Usage};
-use super::input_monitor::{HALF_CLOSE_PERIOD, InputMonitor};
+use super::input_monitor::InputMonitor;
 use super::session::{Dispatch, Session};
 use super::socket::{CHUNK_BYTES, Socket};
+use super::stop_signal::{StopListener, StopSignal};
 use super::tcp_state::TcpState;
 
 const AUTHENTICATION_TIMEOUT: Duration = Duration::from_secs(30);
@@ -27,6 +30,11 @@ const AUTHENTICATION_TIMEOUT: Duration = Duration::from_secs(30);
 const RESET_TIMEOUT: Duration = Duration::from_secs(1);
 /// The interval at which a connection whose client is not reading checks whether its limits have risen.
 const PRESSURE_CHECK_INTERVAL: Duration = Duration::from_millis(100);
+/// The interval at which a connection of a stopping proxy checks whether it may close.
+const CLOSE_CHECK_INTERVAL: Duration = Duration::from_millis(5);
+/// The input up to which a stopping proxy withholds its refusals, so that a client that waits for them stops sending.
+const MAX_WITHHELD_INPUT_BYTES: usize = 1 << 20;
+const STOPPING_ERROR: &str = "TIMEDOUT the proxy is stopping; the command was not applied";
 /// The memory that is charged for each argument of an exclusive request, beside its bytes.
 const ARGUMENT_BYTES: usize = size_of::<&[u8]>();
 /// The size up to which a request, or the oldest reply, never waits for memory. Every connection may hold it at once.
@@ -112,8 +120,9 @@ struct Connection<Stream> {
     has_unread_input: bool,
     authentication_timer: AuthenticationTimer,
     resend_risk: ResendRisk,
-    /// The last time at which the client was known to be connected.
-    confirmed_at: Instant,
+    stop_listener: StopListener,
+    /// Whether the connection has noticed that the proxy is stopping. No request starts then.
+    is_stopping: bool,
 }
 
 /// Serves requests until the client has all replies and has disconnected, quit or violated the protocol.
@@ -122,7 +131,9 @@ pub async fn serve_connection(
     tcp_state: TcpState,
     session: Session,
     account: MemoryAccount,
+    stop_signal: Rc<StopSignal>,
 ) -> io::Result<()> {
+    let stop_listener = stop_signal.add_listener(session.id).await;
     let (socket, parser) = (Socket::new(stream, tcp_state), RequestParser::default());
     let mut connection = Connection {
         socket,
@@ -133,13 +144,16 @@ pub async fn serve_connection(
         has_unread_input: false,
         authentication_timer: AuthenticationTimer::default(),
         resend_risk: ResendRisk::default(),
-        confirmed_at: Instant::now(),
+        stop_listener,
+        is_stopping: false,
     };
     let result = connection.serve_requests().await;
     // This records the loss of an open watch, which must precede the reconnect that the close causes.
     drop(connection.session);
     result?;
-    connection.socket.close_stream().await
+    connection.socket.shut_down_output().await?;
+    drop(connection.stop_listener);
+    connection.socket.discard_input().await
 }
 
 impl<Stream: AsyncRead + AsyncWrite + Unpin> Connection<Stream> {
@@ -154,7 +168,9 @@ impl<Stream: AsyncRead + AsyncWrite + Unpin> Connection<Stream> {
             let (pressure, limits) = (self.account.get_pressure(), self.get_limits());
             self.session.requests.collect_replies(&mut self.socket.output);
             self.release_failed_slots()?;
-            let stop = self.execute_input(limits);
+            self.is_stopping = self.stop_listener.is_stopping();
+            let stop =
+                if self.must_withhold_replies() { Stop::NeedsInput } else { self.execute_input(limits) };
             self.session.requests.metrics.finish_pass();
             self.update_resend_risk();
             // A library that has not received the reply repeats its transaction without the watch.
@@ -166,27 +182,12 @@ impl<Stream: AsyncRead + AsyncWrite + Unpin> Connection<Stream> {
                 Box::pin(self.execute_exclusive_request(&request)).await?;
                 continue;
             }
-            if !self.session.requests.failed_slots.is_empty()
-                && !self.session.requests.failed_slots.is_input_drained
-                && self.socket.input.get_bytes().is_empty()
-                && self.socket.tcp_state.count_unread_bytes()? == 0
-            {
-                // TLS may hold input that the kernel no longer counts.
-                if let Poll::Ready(1..) =
-                    poll_fn(|context| Poll::Ready(self.socket.poll_input(context))).await?
-                {
-                    continue;
-                }
-                self.session.requests.failed_slots.is_input_drained = true;
+            if self.detect_drained_input().await? {
+                continue;
             }
             self.session.requests.set_reading_ahead(self.has_unread_input && stop == Stop::NeedsInput);
             let has_reply_memory = self.send_requests();
-            let is_input_finished =
-                self.session.is_closing || (self.socket.input.is_closed && stop == Stop::NeedsInput);
-            if is_input_finished
-                && self.session.requests.is_empty()
-                && self.socket.output.get_byte_count() == 0
-            {
+            if self.is_finished(&stop)? {
                 return Ok(());
             }
             let input_bytes = self.socket.input.get_bytes().len();
@@ -206,12 +207,48 @@ impl<Stream: AsyncRead + AsyncWrite + Unpin> Connection<Stream> {
             // Neither a call nor the client may wake this connection again.
             let awaits_low_pressure =
                 pressure == Pressure::Moderate && self.socket.is_write_blocked && !has_input_room;
-            let is_idle = stop == Stop::NeedsInput && self.session.requests.is_empty();
             self.wait_for_progress(should_read, needs_memory, awaits_low_pressure).await?;
-            if is_idle {
-                self.confirmed_at = Instant::now();
-            }
         }
+    }
+
+    /// Returns whether the input must stay unanswered for now, because the proxy is stopping. A library repeats requests
+    /// without a reply by itself, which is harmless unless their pipeline has a write.
+    fn must_withhold_replies(&self) -> bool {
+        self.is_stopping
+            && !self.socket.input.is_closed
+            && self.socket.input.get_bytes().len() < MAX_WITHHELD_INPUT_BYTES
+            && (!self.resend_risk.has_write() || self.resend_risk.may_continue(read_clock()))
+    }
+
+    /// Returns whether the connection may close.
+    fn is_finished(&self, stop: &Stop) -> io::Result<bool> {
+        let (session, socket) = (&self.session, &self.socket);
+        let has_input_ended = session.is_closing || (socket.input.is_closed && *stop == Stop::NeedsInput);
+        if !self.is_stopping {
+            return Ok(has_input_ended && session.requests.is_empty() && socket.output.get_byte_count() == 0);
+        }
+        let work = UnfinishedWork {
+            has_replies: !session.requests.is_empty() || !socket.is_output_delivered()?,
+            has_input: !socket.input.get_bytes().is_empty() || socket.tcp_state.count_unread_bytes()? > 0,
+            has_input_ended,
+        };
+        Ok(self.resend_risk.permits_close(work, read_clock()))
+    }
+
+    /// Records it if the input is empty after a failure. Returns true if that check has read further input.
+    async fn detect_drained_input(&mut self) -> io::Result<bool> {
+        if !self.session.requests.failed_slots.is_empty()
+            && !self.session.requests.failed_slots.is_input_drained
+            && self.socket.input.get_bytes().is_empty()
+            && self.socket.tcp_state.count_unread_bytes()? == 0
+        {
+            // TLS may hold input that the kernel no longer counts.
+            if let Poll::Ready(1..) = poll_fn(|context| Poll::Ready(self.socket.poll_input(context))).await? {
+                return Ok(true);
+            }
+            self.session.requests.failed_slots.is_input_drained = true;
+        }
+        Ok(false)
     }
 
     /// Lets the commands of the failed slots run again, if new input does not belong to the pipeline of the failure.
@@ -272,6 +309,10 @@ impl<Stream: AsyncRead + AsyncWrite + Unpin> Connection<Stream> {
             match self.parser.parse_request(&input[offset..]) {
                 Ok(ParsedRequest::Incomplete) => break Stop::NeedsInput,
                 Ok(ParsedRequest::Skipped { length }) => offset += length,
+                Ok(ParsedRequest::Request { length, .. }) if self.is_stopping => {
+                    session.refuse_request(STOPPING_ERROR.into());
+                    offset += length;
+                }
                 Ok(ParsedRequest::Request { length, frame }) => match session.dispatch_request(&frame) {
                     Dispatch::Started => offset += length,
                     Dispatch::Exclusive { .. } if !session.requests.is_empty() => break Stop::Backpressure,
@@ -306,11 +347,9 @@ impl<Stream: AsyncRead + AsyncWrite + Unpin> Connection<Stream> {
         self.authentication_timer.update_state(self.session.is_authenticated());
         let request_bytes = request.frame.len() + request.argument_count * ARGUMENT_BYTES;
         let session_bytes = self.session.get_transaction_bytes() + self.session.requests.get_memory_bytes();
-        if request.can_block {
-            self.confirm_client(request_bytes).await?;
-        }
+        let client = self.session.client.clone().filter(|_| request.can_block);
         let (input_state, phase) = (Cell::new(InputState::Open), Cell::new(BlockingPhase::Attempt));
-        let mut monitor = request.can_block.then(|| InputMonitor::new(self.confirmed_at));
+        let mut monitor = request.can_block.then(InputMonitor::new);
         let reply_offset = self.socket.output.get_end_offset();
         let mut execution =
             pin!(self.session.execute_exclusive_request(&request.frame, reply_offset, &input_state, &phase));
@@ -319,12 +358,9 @@ impl<Stream: AsyncRead + AsyncWrite + Unpin> Connection<Stream> {
             _ = self.socket.poll_output(context)?;
             let previous_phase = phase.get();
             if let Some(monitor) = &mut monitor {
-                input_state.set(monitor.poll_state(
-                    context,
-                    &mut self.socket,
-                    previous_phase,
-                    &self.account,
-                )?);
+                let state = monitor.poll_state(context, &mut self.socket, previous_phase, &self.account)?;
+                let is_stopping = state != InputState::Ended && self.stop_listener.is_stopping();
+                input_state.set(if is_stopping { InputState::Stopping } else { state });
             }
             let socket_bytes = self.socket.input.get_memory_bytes() + self.socket.output.get_byte_count();
             let total_bytes = socket_bytes + session_bytes + request_bytes;
@@ -338,8 +374,16 @@ impl<Stream: AsyncRead + AsyncWrite + Unpin> Connection<Stream> {
             result.map(io::Result::Ok)
         })
         .await?;
+        let item_return = client.and_then(|client| {
+            let source = resolve_command(&split_arguments(&request.frame)).ok()?.get_pop_source()?;
+            Some((client, source.build_return(&reply)?))
+        });
+        let output = &mut self.socket.output;
         if !reply.is_empty() {
-            self.socket.output.adopt_reply(reply);
+            output.adopt_reply(reply);
+        }
+        if let Some((client, item_return)) = item_return {
+            output.unwritten_pops.add_pop(output.get_end_offset(), client, item_return);
         }
         drop(monitor);
         // The writes behind a wait that has timed out must not run if the client has left during it.
@@ -349,25 +393,6 @@ impl<Stream: AsyncRead + AsyncWrite + Unpin> Connection<Stream> {
         ) {
             timeout(RESET_TIMEOUT, self.socket.confirm_delivery()).await.unwrap_or(Ok(()))?;
         }
-        Ok(())
-    }
-
-    /// Renews an old `confirmed_at` before a blocking request of `request_bytes`. After the end of the input, only the
-    /// delivery of an earlier reply shows that the client is still connected.
-    async fn confirm_client(&mut self, request_bytes: usize) -> io::Result<()> {
-        if self.confirmed_at.elapsed() < HALF_CLOSE_PERIOD / 10 {
-            return Ok(());
-        }
-        if self.socket.input.is_closed || self.socket.tcp_state.has_input_ended()? {
-            let output_bytes @ 1.. = self.socket.output.get_byte_count() else { return Ok(()) };
-            let total_bytes = self.socket.input.get_memory_bytes()
-                + self.session.get_transaction_bytes()
-                + output_bytes
-                + request_bytes;
-            self.account.set_charge(Usage { total_bytes, buffered_bytes: total_bytes });
-            self.socket.confirm_delivery().await?;
-        }
-        self.confirmed_at = Instant::now();
         Ok(())
     }
 
@@ -391,7 +416,9 @@ impl<Stream: AsyncRead + AsyncWrite + Unpin> Connection<Stream> {
     ) -> io::Result<()> {
         self.authentication_timer.update_state(self.session.is_authenticated());
         let mut spare_memory = needs_memory.then(|| Box::pin(self.account.wait_for_spare_memory()));
-        let mut pressure_timer = awaits_low_pressure.then(|| Box::pin(sleep(PRESSURE_CHECK_INTERVAL)));
+        let check_interval = if self.is_stopping { CLOSE_CHECK_INTERVAL } else { PRESSURE_CHECK_INTERVAL };
+        let mut check_timer =
+            (awaits_low_pressure || self.is_stopping).then(|| Box::pin(sleep(check_interval)));
         let mut read_bytes = 0;
         let is_idle = self.session.requests.is_empty() && self.socket.input.get_bytes().is_empty();
         poll_fn(|context| {
@@ -399,8 +426,8 @@ impl<Stream: AsyncRead + AsyncWrite + Unpin> Connection<Stream> {
             let mut has_progress = self.socket.poll_output(context)?.is_ready();
             has_progress |= self.session.requests.poll_results(context).is_ready();
             has_progress |= spare_memory.as_mut().is_some_and(|wait| wait.as_mut().poll(context).is_ready());
-            has_progress |=
-                pressure_timer.as_mut().is_some_and(|timer| timer.as_mut().poll(context).is_ready());
+            has_progress |= check_timer.as_mut().is_some_and(|timer| timer.as_mut().poll(context).is_ready());
+            has_progress |= self.stop_listener.is_stopping() != self.is_stopping;
             // The batches that have waited for more input must start if there is none.
             has_progress |= std::mem::take(&mut self.has_unread_input);
             if should_read && let Poll::Ready(size) = self.socket.poll_input(context)? {
@@ -424,11 +451,10 @@ impl<Stream: AsyncRead + AsyncWrite + Unpin> Connection<Stream> {
 
 #[cfg(test)]
 mod tests {
-    use std::rc::Rc;
-
     use rushkv_client::ClientConfig;
     use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, DuplexStream};
     use tokio::task::LocalSet;
+    use tokio::time::Instant;
 
     use super::super::{Backends, MemoryBudget, ThreadMetrics};
     use super::*;
@@ -449,8 +475,9 @@ mod tests {
         let backends = Backends::new(&Frontend { address, cluster, tls: None, requires_authentication });
         let session = Session::new(id, Rc::new(backends), Rc::new(ThreadMetrics::new(None)), false);
         let (client, stream) = tokio::io::duplex(CHUNK_BYTES);
-        budget
-            .spawn_connection(id, |account| serve_connection(stream, TcpState::default(), session, account));
+        budget.spawn_connection(id, |account| {
+            serve_connection(stream, TcpState::default(), session, account, Rc::default())
+        });
         client
     }
 

@@ -16,9 +16,6 @@ use super::blocking::{BlockingPhase, InputState};
 use super::budget::MemoryAccount;
 use super::socket::{CHUNK_BYTES, Socket};
 
-/// For this long after the last sign of its client, a blocking command may pop although the input has ended. That end
-/// does not show whether the client has left, or has only shut down its sending side. The close of a local client does.
-pub const HALF_CLOSE_PERIOD: Duration = Duration::from_millis(100);
 /// The most input that is read behind a blocking command before its keys are ready.
 const MAX_READ_AHEAD_BYTES: usize = 32 << 20;
 /// The most bytes that a closed socket is assumed to hold. The default limit of Linux is 4 MiB.
@@ -42,7 +39,6 @@ struct Drain<'a> {
 
 /// Reads ahead behind one blocking command.
 pub struct InputMonitor<'a> {
-    half_close_deadline: Instant,
     /// Until this time, earlier backpressure may hide the end of the input.
     drain_deadline: Option<Instant>,
     drain: Option<Drain<'a>>,
@@ -50,14 +46,8 @@ pub struct InputMonitor<'a> {
 }
 
 impl<'a> InputMonitor<'a> {
-    /// The client was still connected at `confirmed_at`.
-    pub fn new(confirmed_at: Instant) -> Self {
-        Self {
-            half_close_deadline: confirmed_at + HALF_CLOSE_PERIOD,
-            drain_deadline: None,
-            drain: None,
-            timer: Box::pin(sleep(CHECK_INTERVAL)),
-        }
+    pub fn new() -> Self {
+        Self { drain_deadline: None, drain: None, timer: Box::pin(sleep(CHECK_INTERVAL)) }
     }
 
     /// Returns the size up to which the input is read in `phase`.
@@ -115,12 +105,9 @@ impl<'a> InputMonitor<'a> {
             self.drain_deadline = Some(Instant::now() + DRAIN_TIMEOUT);
         }
         self.drain_deadline.take_if(|deadline| now >= *deadline);
-        let has_ended = socket.input.is_closed || (is_full && socket.tcp_state.has_input_ended()?);
+        let has_ended = socket.input.is_closed || socket.tcp_state.has_input_ended()?;
         let (state, wake_at) = match (has_ended, is_full) {
-            (true, _) if now >= self.half_close_deadline || socket.tcp_state.is_local_peer_closed() => {
-                (InputState::Ended, None)
-            }
-            (true, _) => (InputState::JustEnded, Some(self.half_close_deadline)),
+            (true, _) => (InputState::Ended, None),
             (_, true) if is_proven || self.drain_deadline.is_none() => {
                 (InputState::Open, Some(now + CHECK_INTERVAL))
             }

@@ -25,7 +25,9 @@ mod requests;
 mod scripts;
 mod session;
 mod socket;
+mod stop_signal;
 mod tcp_state;
+mod unwritten_pops;
 mod watches;
 
 use std::net::SocketAddr;
@@ -35,7 +37,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use rushkv_cli_support::address::{parse_address, resolve_address};
 use rushkv_cli_support::frontend::{Frontend, FrontendOptions};
 use rushkv_cli_support::size::parse_size;
@@ -43,14 +45,15 @@ use rushkv_client::{CallError, Client, ReadOptions, Request};
 use rushkv_commands::{Command, CommandError, execute_keyless_command};
 use rushkv_resp::{Reply, ReplyWriter};
 use rushkv_runtime::{
-    ACCEPT_RETRY_DELAY, CLIENT_LIMIT_REPLY, DescriptorReserve, LogWriter, bind_listener, compute_max_clients,
-    has_reserved_descriptor, raise_file_limit, serve_monitoring,
+    ACCEPT_RETRY_DELAY, CLIENT_LIMIT_REPLY, DescriptorReserve, LogWriter, SHUTDOWN_TIMEOUT, bind_listener,
+    compute_max_clients, has_reserved_descriptor, raise_file_limit, serve_monitoring,
 };
 use rushkv_server::DEFAULT_REPLY_TIMEOUT;
 use socket2::{SockRef, TcpKeepalive};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Builder;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 
 use self::backends::Backends;
 use self::budget::MemoryBudget;
@@ -58,10 +61,12 @@ use self::connection::serve_connection;
 pub use self::keyspace::Keyspace;
 use self::metrics::{SharedMetrics, ThreadMetrics, ThreadState};
 use self::session::Session;
+use self::stop_signal::StopSignal;
 use self::tcp_state::TcpState;
 
 const MESSAGE_QUEUE_LENGTH: usize = 256;
 const CREDENTIAL_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+const STOP_CHECK_INTERVAL: Duration = Duration::from_millis(10);
 const REPORT_TIMEOUT: Duration = Duration::from_secs(1);
 /// An idle connection is probed after this time, which frees the connections of vanished clients.
 const KEEPALIVE_TIME: Duration = Duration::from_secs(60);
@@ -122,9 +127,11 @@ struct AcceptedConnection {
 enum Message {
     Connected(AcceptedConnection),
     StateRequested(std::sync::mpsc::Sender<ThreadState>),
+    /// The thread drops the sender once its connections have finished, and their items are back in their keys.
+    StopRequested(oneshot::Sender<()>),
 }
 
-/// Runs the proxy until the process is stopped.
+/// Runs the proxy until SIGTERM or SIGINT, and then until its clients have their replies.
 pub fn run_proxy(options: &ProxyOptions) -> anyhow::Result<()> {
     ensure!(
         options.thread_memory >= MIN_THREAD_MEMORY_BYTES,
@@ -175,9 +182,38 @@ pub fn run_proxy(options: &ProxyOptions) -> anyhow::Result<()> {
     }
     let runtime = Builder::new_current_thread().enable_all().build()?;
     runtime.block_on(async {
+        let [mut terminations, mut interrupts] = [signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?];
+        let mut wait_for_signal = async || {
+            tokio::select! {
+                _ = terminations.recv() => {}
+                _ = interrupts.recv() => {}
+            }
+        };
         let listener = TcpListener::from_std(listener)?;
-        accept_connections(listener, &senders, max_connection_count, &metrics).await
+        tokio::select! {
+            result = accept_connections(listener, &senders, max_connection_count, &metrics) => result?,
+            () = wait_for_signal() => {}
+        }
+        tokio::select! {
+            () = stop_threads(&senders) => Ok(()),
+            () = wait_for_signal() => bail!("a second signal has ended the proxy before its clients had all replies"),
+            () = tokio::time::sleep(SHUTDOWN_TIMEOUT) => {
+                bail!("clients still lack replies, or writes are still uncertain, {SHUTDOWN_TIMEOUT:?} after the signal")
+            }
+        }
     })
+}
+
+async fn stop_threads(threads: &[mpsc::Sender<Message>]) {
+    let mut receivers = Vec::new();
+    for thread in threads {
+        let (sender, receiver) = oneshot::channel();
+        _ = thread.send(Message::StopRequested(sender)).await;
+        receivers.push(receiver);
+    }
+    for receiver in receivers {
+        _ = receiver.await;
+    }
 }
 
 /// Returns `None` if the thread does not answer within [`REPORT_TIMEOUT`].
@@ -227,6 +263,7 @@ async fn serve_connections(
     let (backends, metrics) = (Rc::new(Backends::new(&settings.frontend)), Rc::new(metrics));
     let budget = MemoryBudget::new(settings.thread_memory_bytes);
     tokio::task::spawn_local(close_revoked_connections(backends.clone(), budget.clone()));
+    let stop_signal = Rc::new(StopSignal::default());
     while let Some(message) = receiver.recv().await {
         let AcceptedConnection { stream, id, permit } = match message {
             Message::Connected(connection) => connection,
@@ -234,9 +271,22 @@ async fn serve_connections(
                 _ = sender.send(budget.describe_thread(&backends));
                 continue;
             }
+            Message::StopRequested(sender) => {
+                stop_signal.raise_signal();
+                let (stop_signal, fences) =
+                    (stop_signal.clone(), settings.frontend.cluster.settings.fences.clone());
+                tokio::task::spawn_local(async move {
+                    while stop_signal.has_listeners() || fences.has_fences() {
+                        tokio::time::sleep(STOP_CHECK_INTERVAL).await;
+                    }
+                    drop(sender);
+                });
+                continue;
+            }
         };
         let mut session = Session::new(id, backends.clone(), metrics.clone(), settings.allows_non_atomic);
         let (tls, advertised_address) = (settings.frontend.tls.clone(), settings.advertised_address.clone());
+        let stop_signal = stop_signal.clone();
         // An error concerns only this connection, and ends it.
         budget.spawn_connection(id, |account| async move {
             let _permit = permit;
@@ -246,13 +296,13 @@ async fn serve_connections(
             let local_address = stream.local_addr()?;
             let Some(tls) = tls else {
                 session.advertised_address = choose_address(advertised_address, local_address, None);
-                return serve_connection(stream, tcp_state, session, account).await;
+                return serve_connection(stream, tcp_state, session, account, stop_signal).await;
             };
             // Boxing keeps the future of a plaintext connection small.
             Box::pin(async {
                 let (stream, server_name) = handshake::accept_tls(&tls, stream).await?;
                 session.advertised_address = choose_address(advertised_address, local_address, server_name);
-                serve_connection(stream, tcp_state, session, account).await
+                serve_connection(stream, tcp_state, session, account, stop_signal).await
             })
             .await
         });

@@ -10,20 +10,13 @@ const SOCK_DIAG_BY_FAMILY: u16 = 20;
 const HEADER_BYTES: usize = 16;
 const REQUEST_BYTES: usize = 56;
 const RESPONSE_BYTES: usize = 72;
-/// The offsets of `id.idiag_dport`, `idiag_rqueue` and `idiag_inode` in `inet_diag_msg`.
+/// The offsets of `id.idiag_dport` and `idiag_rqueue` in `inet_diag_msg`.
 const REMOTE_PORT_OFFSET: usize = 6;
 const RECEIVE_QUEUE_OFFSET: usize = 56;
-const INODE_OFFSET: usize = 68;
 
-pub struct LocalPeer {
-    /// The bytes that the client's kernel has received, and the client has not read.
-    pub unread_bytes: usize,
-    /// Whether no process holds the socket, as opposed to a shutdown of its sending side.
-    pub is_closed: bool,
-}
-
-/// Returns `None` if the socket from `client_address` to `proxy_address` is not local, or the kernel refuses the query.
-pub fn find_local_peer(client_address: SocketAddr, proxy_address: SocketAddr) -> Option<LocalPeer> {
+/// Returns the bytes that the client's kernel has received, and the client has not read. Returns `None` if the socket from
+/// `client_address` to `proxy_address` is not local, or the kernel refuses the query.
+pub fn count_unread_bytes(client_address: SocketAddr, proxy_address: SocketAddr) -> Option<usize> {
     let protocol = Some(libc::NETLINK_SOCK_DIAG.into());
     let mut socket = Socket::new(libc::AF_NETLINK.into(), Type::DGRAM.nonblocking(), protocol).ok()?;
     // The kernel queues its response during this call.
@@ -31,14 +24,11 @@ pub fn find_local_peer(client_address: SocketAddr, proxy_address: SocketAddr) ->
     let mut message = [0; HEADER_BYTES + RESPONSE_BYTES];
     socket.read_exact(&mut message).ok()?;
     let (header, response) = message.split_at(HEADER_BYTES);
-    let read_field =
-        |offset: usize| u32::from_ne_bytes(std::array::from_fn(|index| response[offset + index]));
     // Without such a connection, the kernel reports an error, or a listener on the client's port.
     let is_found = header[4..6] == SOCK_DIAG_BY_FAMILY.to_ne_bytes()
         && response[REMOTE_PORT_OFFSET..].starts_with(&proxy_address.port().to_be_bytes());
-    is_found.then(|| LocalPeer {
-        unread_bytes: read_field(RECEIVE_QUEUE_OFFSET) as usize,
-        is_closed: read_field(INODE_OFFSET) == 0,
+    is_found.then(|| {
+        u32::from_ne_bytes(std::array::from_fn(|index| response[RECEIVE_QUEUE_OFFSET + index])) as usize
     })
 }
 
@@ -69,26 +59,21 @@ fn encode_query(source: SocketAddr, destination: SocketAddr) -> Vec<u8> {
 #[cfg(test)]
 mod tests {
     use std::io::Write;
-    use std::net::{Shutdown, TcpListener, TcpStream};
+    use std::net::{TcpListener, TcpStream};
 
     use super::*;
 
     #[test]
-    fn query_reports_unread_bytes_and_distinguishes_a_close_from_a_half_close() {
+    fn query_reports_unread_bytes() {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let proxy_address = listener.local_addr().unwrap();
         let mut client = TcpStream::connect(proxy_address).unwrap();
         let (mut stream, client_address) = listener.accept().unwrap();
-        let get_state =
-            || find_local_peer(client_address, proxy_address).map(|peer| (peer.unread_bytes, peer.is_closed));
         stream.write_all(b"+OK\r\n").unwrap();
-        client.read_exact(&mut [0; 2]).unwrap();
-        assert_eq!(get_state(), Some((3, false)));
-        client.read_exact(&mut [0; 3]).unwrap();
-        client.shutdown(Shutdown::Write).unwrap();
-        assert_eq!(get_state(), Some((0, false)));
-        drop(client);
-        assert_eq!(get_state(), Some((0, true)));
-        assert!(find_local_peer(proxy_address, proxy_address).is_none(), "a listener is no peer");
+        for (read_bytes, expected) in [(2, 3), (3, 0)] {
+            client.read_exact(&mut vec![0; read_bytes]).unwrap();
+            assert_eq!(count_unread_bytes(client_address, proxy_address), Some(expected));
+        }
+        assert_eq!(count_unread_bytes(proxy_address, proxy_address), None, "a listener is no peer");
     }
 }

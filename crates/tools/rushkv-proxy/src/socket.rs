@@ -10,6 +10,7 @@ use std::time::Duration;
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, ReadBuf};
 
 use super::tcp_state::TcpState;
+use super::unwritten_pops::UnwrittenPops;
 
 /// The most bytes of one read, and the size from which a reply is not copied.
 pub const CHUNK_BYTES: usize = 64 << 10;
@@ -32,6 +33,7 @@ pub struct Output {
     byte_count: usize,
     /// The total length of the chunks that have been sent and removed.
     removed_bytes: u64,
+    pub unwritten_pops: UnwrittenPops,
 }
 
 impl Output {
@@ -125,6 +127,7 @@ impl<Stream: AsyncRead + AsyncWrite + Unpin> Socket<Stream> {
                 return Poll::Ready(Err(ErrorKind::WriteZero.into()));
             }
             (output.offset, has_progress, self.needs_flush) = (output.offset + size, true, true);
+            output.unwritten_pops.record_output(output.removed_bytes + output.offset as u64);
             if output.offset == chunk.len() {
                 output.removed_bytes += chunk.len() as u64;
                 output.byte_count -= std::mem::take(&mut output.offset);
@@ -163,17 +166,20 @@ impl<Stream: AsyncRead + AsyncWrite + Unpin> Socket<Stream> {
         Ok(sent_bytes.saturating_sub(self.tcp_state.count_unread_output_bytes()? as u64))
     }
 
+    /// Returns whether the client's kernel has acknowledged all output. Fails after a reset, which also empties the send queue.
+    pub fn is_output_delivered(&self) -> io::Result<bool> {
+        let is_delivered = self.output.byte_count == 0
+            && !self.needs_flush
+            && self.tcp_state.count_unacknowledged_bytes()? == 0;
+        self.tcp_state.has_input_ended().map(|_| is_delivered)
+    }
+
     /// Sends the output, and waits until the client's kernel has acknowledged it. Fails if the client has closed its socket.
     pub async fn confirm_delivery(&mut self) -> io::Result<()> {
         let mut interval = Duration::from_millis(1);
         loop {
             _ = std::future::poll_fn(|context| Poll::Ready(self.poll_output(context))).await?;
-            let is_delivered = self.output.byte_count == 0
-                && !self.needs_flush
-                && self.tcp_state.count_unacknowledged_bytes()? == 0;
-            // A reset also empties the send queue.
-            self.tcp_state.has_input_ended()?;
-            if is_delivered {
+            if self.is_output_delivered()? {
                 return Ok(());
             }
             tokio::time::sleep(interval).await;
@@ -181,9 +187,13 @@ impl<Stream: AsyncRead + AsyncWrite + Unpin> Socket<Stream> {
         }
     }
 
-    /// Closes a connection whose output has been sent.
-    pub async fn close_stream(mut self) -> io::Result<()> {
-        self.stream.shutdown().await?;
+    /// Ends the output, which must have been sent.
+    pub async fn shut_down_output(&mut self) -> io::Result<()> {
+        self.stream.shutdown().await
+    }
+
+    /// Closes the connection once the client has closed its end, or after [`LINGER_TIMEOUT`].
+    pub async fn discard_input(mut self) -> io::Result<()> {
         let discard_input = async {
             while !self.input.is_closed {
                 self.input.bytes.clear();

@@ -5,7 +5,7 @@ use std::os::fd::{AsRawFd, BorrowedFd, RawFd};
 
 use socket2::SockRef;
 
-use super::local_peer::{LocalPeer, find_local_peer};
+use super::local_peer::count_unread_bytes;
 
 /// Queries a socket that it does not own. The default value has no socket, and reports an open and empty one.
 #[derive(Clone, Copy, Default)]
@@ -44,21 +44,16 @@ impl TcpState {
         // A delayed acknowledgement makes the two counts overlap.
         let unsent_bytes = self.query_byte_count(libc::SIOCOUTQNSD as libc::Ioctl)?;
         Ok(self
-            .find_local_peer()
-            .map_or(0, |peer| peer.unread_bytes + unsent_bytes)
+            .count_peer_unread_bytes()
+            .map_or(0, |unread_bytes| unread_bytes + unsent_bytes)
             .max(unacknowledged_bytes))
     }
 
-    /// Returns whether the client is local, and has closed its socket.
-    pub fn is_local_peer_closed(self) -> bool {
-        self.find_local_peer().is_some_and(|peer| peer.is_closed)
-    }
-
-    fn find_local_peer(self) -> Option<LocalPeer> {
+    fn count_peer_unread_bytes(self) -> Option<usize> {
         // SAFETY: The connection that holds this value also owns the socket.
         let fd = unsafe { BorrowedFd::borrow_raw(self.0?) };
         let socket = SockRef::from(&fd);
-        find_local_peer(socket.peer_addr().ok()?.as_socket()?, socket.local_addr().ok()?.as_socket()?)
+        count_unread_bytes(socket.peer_addr().ok()?.as_socket()?, socket.local_addr().ok()?.as_socket()?)
     }
 
     fn query_byte_count(self, request: libc::Ioctl) -> io::Result<usize> {

@@ -5,8 +5,9 @@ use std::sync::{Arc, OnceLock};
 use std::task::{Context, Poll};
 use std::time::Duration;
 
+use rushkv_commands::{ItemReturn, PopSource, resolve_command};
 use rushkv_resp::native::Envelope;
-use rushkv_resp::{Reply, parse_reply};
+use rushkv_resp::{ParsedRequest, Reply, RequestParser, parse_reply, split_arguments};
 use tokio::sync::{mpsc, oneshot};
 
 use super::config::ClientConfig;
@@ -104,26 +105,40 @@ impl Client {
     }
 
     /// Executes a call that is already encoded. Once `abandonment` is ready, or the future is dropped, a write is not
-    /// sent or sent again. A server refuses a transaction of one blocking write that it has not started. Any other
-    /// attempt may still succeed.
+    /// sent or sent again. A server refuses a transaction of one blocking pop that it has not started, and the items of
+    /// one that it has are put back. Any other attempt may still succeed.
     pub async fn execute_abandonable_request(
         &self,
         request: Request<'_>,
         abandonment: impl Future<Output = ()>,
     ) -> Result<RawResponse, CallError> {
         let (sender, receiver) = oneshot::channel();
-        let client = self.get_separate_client(&self.abandoning_client);
-        let result = client
-            .driver
-            .update_core(|core, now| core.submit_abandonable_call(now, request, Responder::Future(sender)));
-        let guard = WriteGuard { driver: &client.driver, id: result.map_err(|(_, error)| error)? };
-        let mut call = PendingCall { receiver, _turn_task: client.turn_task.clone() };
+        let (client, pop_source) =
+            (self.get_separate_client(&self.abandoning_client), find_pop_source(&request));
+        let result = client.driver.update_core(|core, now| {
+            let id = core.submit_abandonable_call(now, request, Responder::Future(sender))?;
+            id.zip(pop_source).into_iter().for_each(|(id, source)| core.mark_pop(id, source));
+            Ok(id)
+        });
+        let id = result.map_err(|(_, error): (Responder, _)| error)?;
+        let call = PendingCall { receiver, _turn_task: client.turn_task.clone() };
+        let mut guard = WriteGuard { driver: &client.driver, id, pop_source, call };
         tokio::select! {
             biased;
-            result = &mut call => return result,
-            () = abandonment => drop(guard),
+            () = abandonment => {}
+            result = &mut guard.call => return result,
         }
-        call.await
+        match guard.abandon_call() {
+            Some(result) => result,
+            None => (&mut guard.call).await,
+        }
+    }
+
+    /// Puts the items of a pop of [`Self::execute_abandonable_request`] back, if the caller could not pass them on.
+    pub fn return_items(&self, item_return: ItemReturn) {
+        // Unlike a further client of the chain, the first one has the routes.
+        let client = self.abandoning_client.get().unwrap_or(self);
+        client.driver.update_core(|core, _| core.return_items(item_return));
     }
 
     /// Starts a batch for [`crate::Pipeline::send_batches`]. Its result goes to `sender` while a handle exists.
@@ -155,17 +170,43 @@ impl Client {
     }
 }
 
+/// Returns the source if `request` is a transaction of one blocking pop.
+fn find_pop_source(request: &Request<'_>) -> Option<PopSource> {
+    let parsed = RequestParser::default().parse_request(request.commands);
+    let Ok(ParsedRequest::Request { length, frame }) = parsed else { return None };
+    let is_single = request.is_transaction && length == request.commands.len();
+    resolve_command(&split_arguments(&frame)).ok().filter(|_| is_single)?.get_pop_source()
+}
+
 /// Abandons an unfinished write when dropped.
 struct WriteGuard<'a> {
     driver: &'a Driver,
     id: Option<WriteId>,
+    pop_source: Option<PopSource>,
+    call: PendingCall,
+}
+
+impl WriteGuard<'_> {
+    /// Abandons the write. Returns its result if that had already arrived, with an error in place of popped items.
+    fn abandon_call(&mut self) -> Option<Result<RawResponse, CallError>> {
+        let id = self.id.take()?;
+        self.driver.update_core(|core, _| {
+            core.abandon_write(id);
+            let result = self.call.receiver.try_recv().ok()?;
+            let reply = self.pop_source.zip(result.as_ref().ok());
+            let Some(item_return) = reply.and_then(|(source, reply)| source.build_return(&reply.bytes))
+            else {
+                return Some(result);
+            };
+            core.return_items(item_return);
+            Some(Err(CallError::Uncertain(crate::Cause::Abandoned)))
+        })
+    }
 }
 
 impl Drop for WriteGuard<'_> {
     fn drop(&mut self) {
-        if let Some(id) = self.id {
-            self.driver.update_core(|core, _| core.abandon_write(id));
-        }
+        self.abandon_call();
     }
 }
 

@@ -31,10 +31,14 @@ impl<Token> ClientCore<Token> {
 
     /// Makes the write `id` fail with [`Cause::Abandoned`] instead of starting another attempt. Does nothing if it has
     /// finished.
-    pub fn abandon_write(&mut self, WriteId { index, submission_index }: WriteId) {
-        let is_unfinished = self.calls.find_call(self.calls.get_tag(index)).is_some();
-        let call = self.calls.get_call_mut(index);
-        if is_unfinished && call.submission_index == submission_index {
+    pub fn abandon_write(&mut self, id: WriteId) {
+        if let Some(index) = self.find_write(id) {
+            let call = self.calls.get_call(index);
+            let may_take_items =
+                call.pop_source.is_some() && (call.is_uncertain || matches!(call.phase, Phase::Sent(_)));
+            let guard = may_take_items.then(|| Box::new(self.block_slot(call.slot, &call.request)));
+            let call = self.calls.get_call_mut(index);
+            call.guard = guard;
             call.is_abandoned = true;
             let (Phase::Sent(generation), server) = (call.phase, call.server) else {
                 self.end_attempt(index, true);
@@ -63,6 +67,12 @@ impl<Token> ClientCore<Token> {
             self.end_attempt(index, false);
             self.route_call(index);
         }
+    }
+
+    /// Returns the write `id` unless it has finished.
+    pub(super) fn find_write(&self, WriteId { index, submission_index }: WriteId) -> Option<CallIndex> {
+        let index = self.calls.find_call(self.calls.get_tag(index))?;
+        (self.calls.get_call(index).submission_index == submission_index).then_some(index)
     }
 
     pub(super) fn fail_abandoned_calls(&mut self, complete: &mut impl FnMut(Token, CallResult<'_>)) {

@@ -4,10 +4,12 @@
 //! slab index with a generation that changes at each attempt, which invalidates late replies and leftover
 //! queue entries without a search.
 
+use rushkv_commands::PopSource;
 use rushkv_resp::native::{Batch, Envelope, ReadMode, Tag};
 use rushkv_types::{Epoch, Instant, Slot, Version};
 
 use super::{Request, ServerIndex};
+use crate::fence_table::FenceGuard;
 
 /// An index into the slab.
 pub(super) type CallIndex = u32;
@@ -38,6 +40,8 @@ pub(super) enum Owner<Token> {
     Caller(Token),
     /// See [`super::fences`].
     Fence,
+    /// See [`super::item_returns`].
+    Return,
     /// See [`super::stalls`].
     Probe,
 }
@@ -71,6 +75,10 @@ pub(super) struct CallState {
     pub is_abandoned: bool,
     /// Whether the call waits for the fence of an earlier write.
     pub is_fenced: bool,
+    /// Present for a pop whose items must not be lost.
+    pub pop_source: Option<PopSource>,
+    /// Delays the new calls of the slot while an abandoned pop or a return is unfinished.
+    pub guard: Option<Box<FenceGuard>>,
     pub phase: Phase,
     pub server: ServerIndex,
     /// The epoch of the route that selected `server`.
@@ -166,6 +174,10 @@ impl<Token> CallTable<Token> {
             Some(Owner::Caller(token)) => Some(token),
             _ => None,
         }
+    }
+
+    pub fn is_return(&self, index: CallIndex) -> bool {
+        matches!(self.entries[index as usize].owner, Some(Owner::Return))
     }
 
     /// Yields the unfinished calls, oldest first.
@@ -271,6 +283,7 @@ impl<Token> CallTable<Token> {
         self.sharing_count -= sharing_tokens.len();
         self.request_bytes -= entry.call.request.len();
         entry.call.request.clear();
+        entry.call.guard = None;
         if entry.call.request.capacity() > RETAINED_BUFFER_BYTES {
             entry.call.request = Vec::new();
         }

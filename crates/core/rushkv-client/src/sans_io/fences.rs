@@ -6,6 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use rushkv_commands::PopSource;
 use rushkv_resp::encode_request;
 use rushkv_resp::native::Envelope;
 use rushkv_types::{Instant, PartitionId, Slot, get_slot_range};
@@ -21,8 +22,8 @@ const PARTITION_COMMAND_BYTES: usize = 32;
 /// The fences of one client.
 #[derive(Default)]
 pub(super) struct Fences {
-    /// The fences without a reply, by the sequence of their envelope.
-    unanswered: BTreeMap<u64, FenceGuard>,
+    /// The fences without a reply, by the sequence of their envelope, each with the source if its write is a pop.
+    unanswered: BTreeMap<u64, (FenceGuard, Option<PopSource>)>,
     /// Those of them that need a call.
     unsent: Vec<Envelope>,
     /// The fences with a reply. They last while a batch that names a predecessor is unfinished in their slot.
@@ -59,6 +60,11 @@ impl<Token> ClientCore<Token> {
             && (self.partitions.is_empty() || self.settings.fences.is_blocked(self.get_scope(slot, commands)))
     }
 
+    /// Delays the new calls that overlap one for `slot` with `commands`, until the guard is dropped.
+    pub(super) fn block_slot(&self, slot: Slot, commands: &[u8]) -> FenceGuard {
+        self.settings.fences.add_fence(self.get_scope(slot, commands))
+    }
+
     /// Makes the new call `index` wait for the fences of its slot.
     #[cold]
     pub(super) fn hold_fenced_call(&mut self, index: CallIndex) {
@@ -83,9 +89,9 @@ impl<Token> ClientCore<Token> {
     /// Starts the fence of the uncertain write `index`, which takes over its session slot.
     pub(super) fn add_fence(&mut self, index: CallIndex) {
         let call = self.calls.get_call(index);
-        let guard = self.settings.fences.add_fence(self.get_scope(call.slot, &call.request));
+        let fence = (self.block_slot(call.slot, &call.request), call.pop_source);
         let envelope = self.calls.get_call_mut(index).envelope.take().expect("a sent write has an envelope");
-        self.fences.unanswered.insert(envelope.sequence, guard);
+        self.fences.unanswered.insert(envelope.sequence, fence);
         self.fences.unsent.push(envelope);
     }
 
@@ -93,9 +99,12 @@ impl<Token> ClientCore<Token> {
     pub(super) fn finish_fence(&mut self, envelope: Envelope, result: &CallResult<'_>) -> bool {
         // Any refusal that is not retried, such as that of an expired envelope, also applies to the write.
         let has_timed_out = matches!(result, Err(CallError::Uncertain(Cause::TimedOut(_))));
-        match has_timed_out {
-            true => self.fences.unsent.push(envelope),
-            false => self.fences.answered.extend(self.fences.unanswered.remove(&envelope.sequence)),
+        if has_timed_out {
+            self.fences.unsent.push(envelope);
+        } else if let Some((guard, pop_source)) = self.fences.unanswered.remove(&envelope.sequence) {
+            // If the write was executed, this is its reply.
+            self.return_popped_items(pop_source, result);
+            self.fences.answered.push(guard);
         }
         self.fences.has_new_answer |= !has_timed_out;
         has_timed_out
@@ -104,8 +113,9 @@ impl<Token> ClientCore<Token> {
     /// Sends the new fences, removes the finished ones, and lets the calls that wait for those continue.
     #[inline]
     pub(super) fn advance_fences(&mut self, now: Instant, is_tick: bool) {
+        self.send_returns(now);
         while let Some(envelope) = self.fences.unsent.pop() {
-            let partition_index = self.fences.unanswered[&envelope.sequence].scope.partition_index;
+            let partition_index = self.fences.unanswered[&envelope.sequence].0.scope.partition_index;
             self.submit_partition_call(now, partition_index, Owner::Fence, Some(envelope));
         }
         if self.fences.has_new_answer || (is_tick && !self.fences.answered.is_empty()) {

@@ -37,6 +37,7 @@ mod fences;
 mod hedge_policy;
 mod hedging;
 mod hot_slots;
+mod item_returns;
 mod link;
 mod members;
 mod pacing;
@@ -63,6 +64,7 @@ use self::fences::Fences;
 use self::hedge_policy::HedgePolicy;
 use self::hedging::HedgeSchedule;
 use self::hot_slots::HotSlots;
+use self::item_returns::UnsentReturn;
 use self::link::{Link, LinkState};
 use self::members::KnownBackups;
 use self::sessions::{ClusterClock, SessionSlots};
@@ -206,6 +208,7 @@ pub struct ClientCore<Token> {
     /// The abandoned calls that have no attempt in progress. They fail in the next turn.
     abandoned_calls: Vec<Tag>,
     fences: Fences,
+    unsent_returns: Vec<UnsentReturn>,
     stalls: Stalls,
     /// Whether a route changed or a connection was lost since calls were last checked against both.
     needs_reroute: bool,
@@ -243,6 +246,7 @@ impl<Token> ClientCore<Token> {
             retry_timers: BinaryHeap::new(),
             abandoned_calls: Vec::new(),
             fences: Fences::default(),
+            unsent_returns: Vec::new(),
             stalls: Stalls::default(),
             needs_reroute: false,
             next_tick_at: Instant::ZERO,
@@ -537,9 +541,15 @@ impl<Token> ClientCore<Token> {
     fn complete_call(
         &mut self,
         index: CallIndex,
-        result: CallResult<'_>,
+        mut result: CallResult<'_>,
         complete: &mut impl FnMut(Token, CallResult<'_>),
     ) {
+        let call = self.calls.get_call(index);
+        if call.is_abandoned && self.return_popped_items(call.pop_source, &result) {
+            result = Err(CallError::Uncertain(Cause::Abandoned));
+        } else if self.calls.is_return(index) {
+            self.finish_return(index, &result);
+        }
         let call = self.calls.get_call(index);
         let (partition_index, envelope) = (self.get_partition_index(call.slot), call.envelope);
         match self.calls.remove_call(index) {
@@ -553,7 +563,7 @@ impl<Token> ClientCore<Token> {
             (Owner::Fence, _) if envelope.is_some_and(|envelope| self.finish_fence(envelope, &result)) => {
                 return;
             }
-            (Owner::Fence, _) => {}
+            (Owner::Fence | Owner::Return, _) => {}
             (Owner::Probe, _) => self.finish_probe(partition_index, &result),
         }
         if let Some(envelope) = envelope {

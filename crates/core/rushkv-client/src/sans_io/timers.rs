@@ -32,6 +32,7 @@ impl<Token> ClientCore<Token> {
             self.shed_queued_calls(complete);
             self.check_stalls(now, complete);
         }
+        self.fail_abandoned_calls(complete);
         self.advance_fences(now, is_tick);
         if is_tick {
             self.run_tick(now);
@@ -45,6 +46,7 @@ impl<Token> ClientCore<Token> {
                 self.resume_call(now, index);
             }
         }
+
         self.fail_abandoned_calls(complete);
         let next_hedge_at = self.hedge_late_reads(now);
         for connection in self.connections_to_close.drain(..) {

@@ -33,9 +33,38 @@ impl ResendRisk {
         self.has_write = true;
     }
 
+    /// Returns whether the pipeline has a write that may be applied.
+    pub fn has_write(&self) -> bool {
+        self.has_write
+    }
+
+    /// Returns whether the next segment of the pipeline may be in flight.
+    #[inline]
+    pub fn may_continue(&self, now: Instant) -> bool {
+        now < self.segment_deadline
+    }
+
     /// Returns whether the pipeline has a write, or one may still arrive. Otherwise a late reply to a read does no harm.
     #[inline]
     pub fn may_include_write(&self, now: Instant) -> bool {
-        self.has_write || now < self.segment_deadline
+        self.has_write || self.may_continue(now)
     }
+
+    /// Returns whether a stopping server or proxy may close the connection: the client has every reply, and no request
+    /// without one shares a pipeline with a write.
+    pub fn permits_close(&self, work: UnfinishedWork, now: Instant) -> bool {
+        let is_pipeline_open = !work.has_input_ended && (work.has_input || self.may_continue(now));
+        !(work.has_replies || (self.has_write && is_pipeline_open))
+    }
+}
+
+/// The state of a connection for [`ResendRisk::permits_close`].
+#[derive(Clone, Copy, Debug)]
+pub struct UnfinishedWork {
+    /// Whether a request has started, and the client's kernel has not acknowledged its reply.
+    pub has_replies: bool,
+    /// Whether bytes have arrived that are not executed, even a part of a request.
+    pub has_input: bool,
+    /// Whether no further request can start.
+    pub has_input_ended: bool,
 }

@@ -172,21 +172,23 @@ fn consumers_get_each_item_of_a_script_once_while_primaries_die_and_freeze() {
     ]);
 }
 
-const POP_REPLY: &[u8] = b"*1\r\n*2\r\n$4\r\njobs\r\n$1\r\na\r\n";
-
 #[test]
-fn half_closed_pipeline_of_pops_that_never_block_gets_all_items() {
-    let (proxy, _calls) = start_mock_cluster(|_| {
-        std::thread::sleep(Duration::from_millis(300));
-        Some(POP_REPLY.to_vec())
+fn item_is_returned_if_its_reply_is_unwritten_at_a_reset() {
+    let (proxy, calls) = start_mock_cluster(|call| {
+        Some(if call.is_transaction {
+            b"*1\r\n*2\r\n$4\r\njobs\r\n$1\r\na\r\n".to_vec()
+        } else {
+            b":1\r\n".to_vec()
+        })
     });
     let mut client = proxy.connect();
-    // The first pop opens the connection to the server, which can take longer than the period for a half-close.
-    client.assert_replies(&[("BLPOP jobs 1", "[jobs a]")]);
-    client.stream.write_all("BLPOP jobs 1\r\n".repeat(10).as_bytes()).unwrap();
-    client.stream.shutdown(std::net::Shutdown::Write).unwrap();
-    let replies: Vec<_> = std::iter::from_fn(|| client.read_reply()).collect();
-    assert_eq!(replies, ["[jobs a]"; 10]);
+    // The replies exceed the socket buffers. The last command shows that the pop has its reply.
+    let echoes = format!("ECHO {}\r\n", "x".repeat(50_000)).repeat(600);
+    client.stream.write_all(format!("{echoes}BLPOP jobs 0\r\nGET last\r\n").as_bytes()).unwrap();
+    let wait_for_call = |suffix: &[u8]| while !calls.recv_timeout(TIMEOUT).unwrap().0.ends_with(suffix) {};
+    wait_for_call(b"last\r\n");
+    drop(client);
+    wait_for_call(b"LPUSH\r\n$4\r\njobs\r\n$1\r\na\r\n");
 }
 
 /// Sends requests until the proxy applies backpressure. Returns their number, and the unsent rest of the last one.
@@ -321,45 +323,48 @@ fn pop_of_a_local_client_that_has_closed_takes_no_item() {
 }
 
 #[test]
-#[should_panic(expected = "the item is lost")]
-fn known_issue_pop_takes_no_item_for_a_remote_client_that_closes_at_once() {
+fn pop_does_not_start_after_the_end_of_the_input() {
     let cluster = start_cluster();
     let proxy = Proxy::start(&cluster, &["--threads", "1"]);
-    // On a slow machine, the pop may not start within the period for a half-close.
-    let is_lost = (0..20).any(|index| {
-        let mut closed = proxy.connect();
-        closed.assert_replies(&[(&format!("RPUSH jobs{index} a"), "1")]);
-        closed.stream.write_all(format!("BLPOP jobs{index} 0\r\n").as_bytes()).unwrap();
+    let mut closed = proxy.connect();
+    closed.assert_replies(&[("RPUSH jobs a b", "2"), ("BLPOP jobs 0", "[jobs a]")]);
+    proxy.run_while_frozen(|| {
+        closed.stream.write_all(b"BLPOP jobs 0\r\n").unwrap();
         // The proxy receives the same segments from a remote socket that is closed.
-        closed.stream.shutdown(std::net::Shutdown::Both).unwrap();
-        std::thread::sleep(Duration::from_millis(300));
-        proxy.connect().execute_command(&format!("RPUSH jobs{index} b")) == "1"
+        closed.stream.shutdown(std::net::Shutdown::Write).unwrap();
     });
-    // The expected panic would keep the cluster's data in tmpfs.
-    drop(cluster);
-    assert!(!is_lost, "the item is lost");
+    assert!(closed.read_reply().unwrap().starts_with('-'));
+    proxy.connect().assert_replies(&[("LRANGE jobs 0 -1", "[b]")]);
 }
 
 #[test]
-#[should_panic(expected = "the half-closed client got -")]
-fn known_issue_half_closed_client_gets_its_item_from_a_slow_server() {
+fn items_are_returned_if_their_clients_leave_during_the_commit() {
     let cluster = start_cluster_without_failover(60_000);
-    let proxy = Proxy::start(&cluster, &["--threads", "1"]);
-    let mut client = proxy.connect();
-    client.assert_replies(&[("RPUSH jobs a", "1")]);
-    let name = cluster.find_node(&find_primary(&cluster)).unwrap();
-    cluster.freeze_node(&name).unwrap();
-    wait_until_stopped(cluster.get_node(&name).pid);
-    client.stream.write_all(b"BLPOP jobs 0\r\n").unwrap();
-    client.stream.shutdown(std::net::Shutdown::Write).unwrap();
-    // The freeze ends at the refusal, or after the read timeout.
-    client.stream.set_read_timeout(Some(Duration::from_secs(5))).unwrap();
-    _ = client.stream.peek(&mut [0]);
-    cluster.resume_node(&name).unwrap();
-    let reply = client.read_reply().unwrap();
-    // The expected panic would keep the cluster's data in tmpfs.
-    drop(cluster);
-    assert!(reply == "[jobs a]", "the half-closed client got {reply}");
+    let (proxy, primary) = (Proxy::start(&cluster, &["--threads", "1"]), find_primary(&cluster));
+    let primary_name = cluster.find_node(&primary).unwrap();
+    let backup = cluster.list_nodes(Role::Server).into_iter().find(|name| *name != primary_name).unwrap();
+    let (mut observer, mut server) = (proxy.connect(), PlainClient::connect(&primary));
+    for (write, pop, read, expected) in [
+        ("RPUSH list a b c", "BLMPOP 0 1 list RIGHT COUNT 2", "LRANGE list 0 -1", "[a b c]"),
+        ("ZADD set 1.5 a", "BZPOPMIN set 0", "ZRANGE set 0 -1 WITHSCORES", "[a 1.5]"),
+    ] {
+        let mut closed = proxy.connect();
+        // The first pop opens the connection, and the write lets the primary log the second one at once.
+        closed.assert_replies(&[("BLPOP other 0.001", "nil")]);
+        closed.execute_command(write);
+        cluster.freeze_node(&backup).unwrap();
+        wait_until_stopped(cluster.get_node(&backup).pid);
+        write!(closed.stream, "{pop}\r\n").unwrap();
+        wait_until(TIMEOUT, || {
+            ensure!(server.execute_command("RKV.PARTITION 0 STALL") != "0", "the pop has not arrived");
+            Ok(())
+        })
+        .unwrap();
+        closed.stream.shutdown(std::net::Shutdown::Write).unwrap();
+        cluster.resume_node(&backup).unwrap();
+        assert!(closed.read_reply().unwrap().starts_with('-'));
+        observer.assert_replies(&[(read, expected)]);
+    }
 }
 
 const WOKEN_CLIENT_COUNT: usize = 20;

@@ -13,6 +13,7 @@ mod reply_timeouts;
 mod resources;
 mod restricted_scans;
 mod scans;
+mod shutdown;
 mod support;
 mod topology;
 

@@ -47,13 +47,20 @@ impl Proxy {
         );
     }
 
-    pub fn run_while_frozen(&self, action: impl FnOnce()) {
+    pub fn send_signal(&self, signal: libc::c_int) {
         // SAFETY: the process belongs to this test.
-        let send_signal = |signal| assert_eq!(unsafe { libc::kill(self.get_pid() as i32, signal) }, 0);
-        send_signal(libc::SIGSTOP);
+        assert_eq!(unsafe { libc::kill(self.get_pid() as i32, signal) }, 0);
+    }
+
+    pub fn wait_for_exit(&mut self) -> std::process::ExitStatus {
+        self.child.wait().unwrap()
+    }
+
+    pub fn run_while_frozen(&self, action: impl FnOnce()) {
+        self.send_signal(libc::SIGSTOP);
         wait_until_stopped(self.get_pid());
         action();
-        send_signal(libc::SIGCONT);
+        self.send_signal(libc::SIGCONT);
     }
 
     pub fn connect(&self) -> PlainClient {

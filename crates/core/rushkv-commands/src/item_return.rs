@@ -1,0 +1,116 @@
+//! The write that puts the items of a blocking pop back, if its reply is never sent.
+
+use std::borrow::Cow;
+
+use rushkv_resp::{Reply, encode_request, parse_reply};
+use rushkv_types::{Slot, compute_slot};
+
+use crate::command::Command;
+
+/// From where a blocking pop takes its items.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum PopSource {
+    /// The head of a list.
+    ListHead,
+    /// The tail of a list.
+    ListTail,
+    /// Either end of a sorted set.
+    SortedSet,
+}
+
+/// One encoded write command, and its slot.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ItemReturn {
+    /// The slot of the key.
+    pub slot: Slot,
+    /// A RESP array.
+    pub command: Vec<u8>,
+}
+
+impl Command<'_> {
+    /// Returns `None` unless this is a blocking pop whose reply holds the only copy of its items. Those of `BLMOVE` are in
+    /// its destination, and those of a pop inside `RKV.ONCE` in its record.
+    #[inline]
+    pub fn get_pop_source(&self) -> Option<PopSource> {
+        self.spec.timeout?;
+        match self.spec.name {
+            "blpop" => Some(PopSource::ListHead),
+            "brpop" => Some(PopSource::ListTail),
+            "blmpop" => {
+                let is_head = self.arguments.get(3 + self.get_keys().len())?.eq_ignore_ascii_case(b"left");
+                Some(if is_head { PopSource::ListHead } else { PopSource::ListTail })
+            }
+            "bzpopmin" | "bzpopmax" | "bzmpop" => Some(PopSource::SortedSet),
+            _ => None,
+        }
+    }
+}
+
+/// Appends the strings and the scores in `reply` to `values`, whatever their nesting.
+fn collect_values<'a>(reply: Reply<'a>, values: &mut Vec<Cow<'a, [u8]>>) {
+    match reply {
+        Reply::Array(items) => items.into_iter().for_each(|item| collect_values(item, values)),
+        Reply::Bulk(bytes) => values.push(bytes),
+        Reply::Double(score) => values.push(format!("{score:e}").into_bytes().into()),
+        _ => {}
+    }
+}
+
+impl PopSource {
+    /// Returns the write that undoes the pop with the encoded `reply`, or `None` if that has no items. The reply may be that
+    /// of a transaction of the pop. A member that has been added again meanwhile keeps its new score.
+    pub fn build_return(self, reply: &[u8]) -> Option<ItemReturn> {
+        let mut values = Vec::new();
+        collect_values(parse_reply(reply).ok()??.0, &mut values);
+        let [key, items @ ..] = &values[..] else { return None };
+        let mut arguments: Vec<&[u8]> = match self {
+            Self::ListHead => vec![b"LPUSH", key],
+            Self::ListTail => vec![b"RPUSH", key],
+            Self::SortedSet => vec![b"ZADD", key, b"NX"],
+        };
+        // The reversal also puts each score before its member.
+        arguments.extend(items.iter().rev().map(|item| &**item));
+        let mut command = Vec::new();
+        encode_request(&mut command, &arguments);
+        Some(ItemReturn { slot: compute_slot(key), command })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rushkv_resp::split_arguments;
+
+    use super::*;
+    use crate::resolve_command;
+
+    /// Returns the write that undoes `command`, whose reply has the lines `reply`.
+    fn describe_return(command: &str, reply: &str) -> Option<String> {
+        let arguments: Vec<_> = command.split(' ').map(str::as_bytes).collect();
+        let source = resolve_command(&arguments).unwrap().get_pop_source()?;
+        let item_return = source.build_return(format!("{reply} ").replace(' ', "\r\n").as_bytes())?;
+        String::from_utf8(split_arguments(&item_return.command).join(&b' ')).ok()
+    }
+
+    #[test]
+    fn return_restores_the_order_and_the_scores() {
+        for (command, reply, expected) in [
+            ("BLPOP j k 0", "*2 $1 k $1 a", Some("LPUSH k a")),
+            ("BRPOP k 0", "*1 *2 $1 k $1 a", Some("RPUSH k a")),
+            ("BLMPOP 0 1 k left COUNT 2", "*2 $1 k *2 $1 a $1 b", Some("LPUSH k b a")),
+            ("BLMPOP 0 2 j left RIGHT", "*2 $1 j *1 $1 a", Some("RPUSH j a")),
+            ("BZPOPMIN k 0", "*3 $1 k $1 a $3 0.1", Some("ZADD k NX 0.1 a")),
+            (
+                "BZMPOP 0 1 k MAX COUNT 2",
+                "*2 $1 k *2 *2 $1 a ,inf *2 $1 b ,0.1",
+                Some("ZADD k NX 1e-1 b inf a"),
+            ),
+            ("BLPOP k 0", "*1 *-1", None),
+            ("BLPOP k 0", "*0", None),
+            ("BLPOP k 0", "-WRONGTYPE", None),
+            ("BLMOVE j k LEFT LEFT 0", "$1 a", None),
+            ("RKV.ONCE k id BLPOP k 0", "*2 $1 k $1 a", None),
+        ] {
+            assert_eq!(describe_return(command, reply).as_deref(), expected, "{command}");
+        }
+    }
+}

@@ -1,0 +1,68 @@
+//! A proxy that gets SIGTERM.
+
+use std::io::Write;
+use std::net::TcpStream;
+use std::sync::{Condvar, Mutex};
+
+use anyhow::ensure;
+
+use crate::common::{TIMEOUT, TestCluster, wait_until};
+use crate::mock_server::start_mock_cluster;
+use crate::support::Proxy;
+
+/// Sends SIGTERM, and waits until the proxy has closed its listener.
+fn begin_stop(proxy: &Proxy) {
+    proxy.send_signal(libc::SIGTERM);
+    wait_until(TIMEOUT, || {
+        ensure!(TcpStream::connect(&proxy.address).is_err(), "the proxy still accepts connections");
+        Ok(())
+    })
+    .unwrap();
+}
+
+#[test]
+fn stopping_proxy_delivers_a_popped_item_and_ends_a_wait() {
+    static IS_RELEASED: (Mutex<bool>, Condvar) = (Mutex::new(false), Condvar::new());
+    let (mut proxy, calls) = start_mock_cluster(|call| {
+        if !call.commands.ends_with(b"jobs\r\n$1\r\n0\r\n") {
+            return call.is_transaction.then(|| b"*1\r\n*-1\r\n".to_vec());
+        }
+        drop(IS_RELEASED.1.wait_while(IS_RELEASED.0.lock().unwrap(), |is_released| !*is_released));
+        Some(b"*1\r\n*2\r\n$4\r\njobs\r\n$1\r\na\r\n".to_vec())
+    });
+    let wait_for_call = |name: &str| {
+        while !String::from_utf8_lossy(&calls.recv_timeout(TIMEOUT).unwrap().0).contains(name) {}
+    };
+    let [mut idle, mut waiting, mut popping] = [(); 3].map(|()| proxy.connect());
+    idle.assert_replies(&[("PING", "PONG")]);
+    waiting.stream.write_all(b"BLPOP empty 0\r\n").unwrap();
+    wait_for_call("RKV.AWAIT");
+    popping.stream.write_all(b"BLPOP jobs 0\r\n").unwrap();
+    wait_for_call("jobs");
+    begin_stop(&proxy);
+    assert_eq!(
+        [idle.read_reply(), waiting.read_reply(), waiting.read_reply()],
+        [None, Some("nil".into()), None]
+    );
+    *IS_RELEASED.0.lock().unwrap() = true;
+    IS_RELEASED.1.notify_all();
+    assert_eq!([popping.read_reply(), popping.read_reply()], [Some("[jobs a]".into()), None]);
+    assert!(proxy.wait_for_exit().success());
+}
+
+#[test]
+fn stopping_proxy_refuses_the_rest_of_a_pipeline_and_answers_all_of_it() {
+    let cluster = TestCluster::start_in_memory(Default::default());
+    let [mut proxy, other_proxy] = [(); 2].map(|()| Proxy::start(&cluster, &["--threads", "1"]));
+    let [mut client, mut idle] = [(); 2].map(|()| proxy.connect());
+    idle.assert_replies(&[("PING", "PONG")]);
+    client.stream.write_all(b"INCR counter\r\nINCR cou").unwrap();
+    assert_eq!(client.read_reply().unwrap(), "1");
+    begin_stop(&proxy);
+    assert_eq!(idle.read_reply(), None);
+    client.stream.write_all(format!("nter\r\n{}", "INCR counter\r\n".repeat(999)).as_bytes()).unwrap();
+    let replies: Vec<_> = std::iter::from_fn(|| client.read_reply()).collect();
+    assert_eq!(replies, ["-TIMEDOUT the proxy is stopping; the command was not applied"; 1_000]);
+    assert!(proxy.wait_for_exit().success());
+    other_proxy.connect().assert_replies(&[("GET counter", "1")]);
+}
