@@ -543,7 +543,7 @@ pub fn write_call(output: &mut Vec<u8>, call: &Call<'_>) {
 }
 
 /// Appends the notice that the pop `tag`, a transaction of one blocking write, must be refused unless it has started. It has
-/// no reply. It is encoded as a call, so that an older server answers with an error instead of closing the connection.
+/// no reply.
 pub fn write_abandonment(output: &mut Vec<u8>, tag: Tag) {
     let commands = [ABANDONMENT_PREFIX, &tag.to_le_bytes(), b"\r\n"].concat();
     write_call(output, &Call { tag: ABANDONMENT_TAG, commands: &commands, ..Call::default() });

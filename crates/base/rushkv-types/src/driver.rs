@@ -86,6 +86,9 @@ pub enum Event<'a> {
     ClientData(ConnectionId, &'a [u8]),
     /// A connection that refused bytes in [`Host::write_client`] accepts more.
     ClientWritable(ConnectionId),
+    /// The end of a client's input, or a reset, has arrived, possibly behind unread bytes. This precedes the bytes that arrive
+    /// later on other connections, and it may precede [`Self::ClientConnected`].
+    ClientInputEnding(ConnectionId),
     /// A client has shut down its sending side, or closed its socket. The connection stays open for output.
     ClientInputEnded(ConnectionId),
     /// A connection was reset or has failed. No further event names it.
@@ -142,6 +145,11 @@ pub trait Host {
 
     /// Returns whether bytes of `connection` have arrived that no [`Event::ClientData`] has delivered yet.
     fn has_unread_input(&self, _connection: ConnectionId) -> bool {
+        false
+    }
+
+    /// Returns whether the client's kernel has not acknowledged all bytes written to `connection`. An exit can destroy those.
+    fn has_undelivered_output(&self, _connection: ConnectionId) -> bool {
         false
     }
 

@@ -80,7 +80,6 @@ impl PopSource {
 mod tests {
     use rushkv_resp::split_arguments;
 
-    use super::*;
     use crate::resolve_command;
 
     /// Returns the write that undoes `command`, whose reply has the lines `reply`.

@@ -178,6 +178,7 @@ impl Node for Manager {
             Event::PeerUnreachable(_)
             | Event::ClientData(..)
             | Event::ClientWritable(_)
+            | Event::ClientInputEnding(_)
             | Event::ClientInputEnded(_)
             | Event::ClientClosed(_) => {}
         }

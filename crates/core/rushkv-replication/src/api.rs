@@ -94,8 +94,7 @@ pub enum Notification {
     },
     /// A peer or the manager has shown that the local monotonic clock stopped. Further frames and peers may report the same stop.
     ClockStopped(ClockStop),
-    /// The manager has answered while a request waited for its clock.
-    ManagerClockRead,
+
     /// A backup's cache must be dropped.
     BackupClosed(PartitionId),
     /// A promoted partition is about to pass to a backup. Call [`crate::Replicator::send_succession_hint`].

@@ -20,6 +20,9 @@ use crate::compat::late_writes::ArrivalClock;
 use crate::compat::lost_watches::LostWatches;
 use crate::compat::outages::Outages;
 use crate::compat::scan_cursors::ScanCursors;
+use crate::compat::superseded_writes::SupersededWrites;
+use crate::compat::undelivered_items::UndeliveredItems;
+
 use crate::executor::commits::UncommittedReplies;
 use crate::executor::request::Origin;
 use crate::executor::waiting::{Wait, WaitingRequests};
@@ -46,8 +49,8 @@ pub(crate) enum Phase {
     HandingOver(Instant),
     /// The server answers with redirects until the given time.
     Lingering(Instant),
-    /// Like `Lingering`, but a RESP pipeline is unfinished, which delays the exit by at most `hold_timeout`.
-    FinishingPipelines(Instant),
+    /// The server next looks for finished connections at the given time. See [`crate::frontend::shutdown`].
+    Draining(Instant),
     Stopped,
 }
 
@@ -74,6 +77,8 @@ pub struct Server {
     pub(crate) long_queue_idle_times: BTreeMap<PartitionId, Instant>,
     pub(crate) uncommitted: UncommittedReplies,
     pub(crate) outages: Outages,
+    pub(crate) superseded_writes: SupersededWrites,
+    pub(crate) undelivered_items: UndeliveredItems,
     pub(crate) topology: Topology,
     pub(crate) departed_primaries: DepartedPrimaries,
     pub(crate) scan_cursors: ScanCursors,
@@ -129,6 +134,8 @@ impl Server {
             topology: Topology::new(settings.replica_port_offset),
             departures: Departures::default(),
             outages: Outages::default(),
+            superseded_writes: SupersededWrites::default(),
+            undelivered_items: UndeliveredItems::default(),
             promoted_partitions: BTreeSet::new(),
             first_promoted_at: Instant::ZERO,
             admin_requests: create_hash_map(random.draw_u64()),
@@ -313,7 +320,7 @@ impl Server {
                 self.store.commit_backup_entry(partition, version, payload)
             }
             Notification::ClockStopped(stop) => self.arrival_clock.record_stop(stop, self.now),
-            Notification::ManagerClockRead => self.waiting.wake_queue(Wait::ManagerClock),
+
             Notification::BackupClosed(partition) => {
                 self.store.demote_partition(partition);
                 self.waiting.wake_partition(partition);
@@ -404,10 +411,16 @@ impl Server {
                 return self.now;
             }
             Phase::Lingering(end) if self.now < end && self.clients.get_connection_count() > 0 => return end,
-            Phase::FinishingPipelines(end) if self.now < end + self.settings.hold_timeout => {
-                return if self.now < end { end } else { self.now + SWEEP_INTERVAL };
+            Phase::Lingering(_) => {
+                self.begin_draining();
+                return self.now;
             }
-            Phase::Lingering(_) | Phase::FinishingPipelines(_) => {
+            Phase::Draining(check_at) if self.now < check_at => return check_at,
+            Phase::Draining(_) => {
+                if !self.close_finished_connections(host) {
+                    self.phase = Phase::Draining(self.now + SWEEP_INTERVAL);
+                    return self.now + SWEEP_INTERVAL;
+                }
                 self.phase = Phase::Stopped;
                 self.expire_waiting_requests(host, Instant::NEVER);
                 self.expire_uncommitted_replies(host, Instant::NEVER);
@@ -425,8 +438,7 @@ impl Server {
         }
         self.next_sweep = self.now + SWEEP_INTERVAL;
         self.clients.expire_reset_connections(self.now);
-        self.waiting.wake_queue(Wait::ManagerClock);
-        self.arrival_clock.input_ends.retain(|&id, _| self.clients.get_connection(id).is_some());
+        self.superseded_writes.retain_connections(|id| self.clients.get_connection(id).is_some());
         self.measure_stalls();
         self.expire_waiting_requests(host, self.now);
         self.expire_uncommitted_replies(host, self.now);
@@ -450,18 +462,6 @@ impl Server {
         if self.clients.has_spare_memory() {
             self.waiting.wake_queue(Wait::Memory);
         }
-        // A library repeats the writes whose replies it has not received.
-        if let Phase::Lingering(end) | Phase::FinishingPipelines(end) = self.phase {
-            let has_unfinished_pipeline = self.clients.iter_connections().any(|(_, connection)| {
-                // Tools such as valkey-benchmark send no library name, and can ignore redirects.
-                let is_sending = !connection.description.library_name.is_empty()
-                    && connection.pipelines.may_receive_segment(self.now);
-                !connection.is_native
-                    && (is_sending || connection.has_backlog || connection.output.get_sendable_bytes() > 0)
-            });
-            self.phase =
-                if has_unfinished_pipeline { Phase::FinishingPipelines(end) } else { Phase::Lingering(end) };
-        }
     }
 
     fn get_sweep_deadline(&self) -> Instant {
@@ -469,6 +469,7 @@ impl Server {
             || self.uncommitted.get_reply_count() > 0
             || self.forwarded_scans.has_sent_request()
             || self.clients.has_paused_connection()
+            || !self.undelivered_items.is_empty()
         {
             return self.next_sweep;
         }
@@ -513,6 +514,7 @@ impl Node for Server {
                         (false, Some(self.arrival_clock.adjust_time(self.now)));
                 }
             }
+            Event::ClientInputEnding(id) => self.superseded_writes.record_input_end(id, self.now),
             Event::ClientInputEnded(id) => self.handle_input_end(host, id),
             Event::ClientClosed(id) => {
                 self.clients.reset_connection(id, self.now + self.settings.late_write_timeout)
@@ -533,6 +535,7 @@ impl Node for Server {
         self.process_notifications(host);
         self.resolve_orphaned_replies(host);
         self.sweep_timeouts(host);
+        self.start_item_returns(host);
         let export_deadline = self.exports.expire_idle(host, self.now);
         let phase_deadline = self.advance_phase(host);
         self.run_scheduled_connections(host);

@@ -14,7 +14,7 @@ use crate::listener::{CLIENT_LIMIT_REPLY, Listener, Source, has_reserved_descrip
 use crate::metrics::Counters;
 use crate::security::Security;
 use crate::stream::{ReadBuffers, Stream};
-use crate::system::read_clock;
+use crate::system::{count_unacknowledged_bytes, read_clock};
 
 const KEEPALIVE_TIME: Duration = Duration::from_secs(120);
 /// The limit of the bytes that the kernel holds for a client and cannot send yet. Without it, a client that does not read
@@ -78,6 +78,9 @@ pub(crate) struct Clients {
     max_clients: usize,
     clients: HashMap<ConnectionId, Client>,
     ready_queue: VecDeque<ConnectionId>,
+    /// The connections whose [`Event::ClientInputEnding`] is due, and then those that get one read ahead of all others.
+    ending_queue: VecDeque<ConnectionId>,
+    priority_queue: VecDeque<ConnectionId>,
     linger_deadlines: BTreeSet<(Instant, ConnectionId)>,
     next_id: ConnectionId,
 }
@@ -96,6 +99,8 @@ impl Clients {
             max_clients,
             clients: HashMap::default(),
             ready_queue: VecDeque::new(),
+            ending_queue: VecDeque::new(),
+            priority_queue: VecDeque::new(),
             linger_deadlines: BTreeSet::new(),
             next_id: 1,
         }
@@ -110,11 +115,11 @@ impl Clients {
     }
 
     pub fn get_ready_count(&self) -> usize {
-        self.ready_queue.len()
+        self.ready_queue.len() + 2 * self.ending_queue.len() + self.priority_queue.len()
     }
 
     pub fn get_deadline(&self) -> Instant {
-        if !self.ready_queue.is_empty() {
+        if self.get_ready_count() > 0 {
             return Instant::ZERO;
         }
         let accept_deadline =
@@ -159,7 +164,11 @@ impl Clients {
 
     pub fn record_event(&mut self, id: ConnectionId, event: &mio::event::Event) {
         let Some(client) = self.clients.get_mut(&id) else { return };
+        let was_read_closed = client.stream.is_read_closed();
         client.stream.record_event(event);
+        if !was_read_closed && client.stream.is_read_closed() && client.state != State::Lingering {
+            self.ending_queue.push_back(id);
+        }
         if client.state == State::Lingering {
             let has_failed = client.stream.finish_output().is_err() && client.has_input_ended;
             if has_failed || client.is_finished() {
@@ -178,9 +187,15 @@ impl Clients {
         buffers: &'a mut ReadBuffers,
         counters: &mut Counters,
     ) -> Option<Event<'a>> {
-        let id = self.ready_queue.pop_front()?;
+        if let Some(id) = self.ending_queue.pop_front() {
+            self.priority_queue.push_back(id);
+            let client = self.clients.get(&id)?;
+            return (client.state != State::Lingering).then_some(Event::ClientInputEnding(id));
+        }
+        let priority_id = self.priority_queue.pop_front();
+        let id = priority_id.or_else(|| self.ready_queue.pop_front())?;
         let client = self.clients.get_mut(&id)?;
-        client.is_queued = false;
+        client.is_queued &= priority_id.is_some();
         if !client.has_work() {
             return None;
         }
@@ -245,6 +260,13 @@ impl Clients {
     pub fn has_unread_input(&self, id: ConnectionId) -> bool {
         // The recorded readiness may be from before a freeze.
         self.clients.get(&id).is_some_and(|client| matches!(client.stream.get_socket().peek(&mut [0]), Ok(1)))
+    }
+
+    pub fn has_undelivered_output(&self, id: ConnectionId) -> bool {
+        self.clients.get(&id).is_some_and(|Client { stream, .. }| {
+            stream.has_unsent_bytes()
+                || count_unacknowledged_bytes(stream.get_socket()).is_ok_and(|count| count > 0)
+        })
     }
 
     pub fn set_client_paused(&mut self, id: ConnectionId, is_paused: bool) {

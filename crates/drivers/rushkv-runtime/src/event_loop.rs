@@ -189,6 +189,10 @@ impl Host for RuntimeHost {
         self.clients.set_client_paused(connection, is_paused);
     }
 
+    fn has_undelivered_output(&self, connection: ConnectionId) -> bool {
+        self.clients.has_undelivered_output(connection)
+    }
+
     fn has_received_input_end(&self, connection: ConnectionId) -> bool {
         self.clients.has_received_input_end(connection)
     }

@@ -104,3 +104,13 @@ pub fn spawn_thread(name: &str, body: impl FnOnce() + Send + 'static) -> std::io
     };
     std::thread::Builder::new().name(name.to_owned()).spawn(run_thread).map(drop)
 }
+
+/// Returns the bytes that were written to `socket`, and that its peer has not acknowledged.
+pub(crate) fn count_unacknowledged_bytes(socket: &impl std::os::fd::AsRawFd) -> std::io::Result<usize> {
+    let mut byte_count: libc::c_int = 0;
+    // SAFETY: The request writes one `c_int`.
+    match unsafe { libc::ioctl(socket.as_raw_fd(), libc::TIOCOUTQ, &mut byte_count) } {
+        ..0 => Err(std::io::Error::last_os_error()),
+        _ => Ok(byte_count as usize),
+    }
+}

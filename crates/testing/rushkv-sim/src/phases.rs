@@ -256,8 +256,10 @@ impl Simulation {
 
     /// Checks the recorded history against the model of the commands.
     pub fn check_client_history(&self, plan: &Plan) -> Result<(), Violation> {
+        self.clients.check_item_returns()?;
         // No wrong or stopped clock may move an expiry by more than skew and drift do.
         let skew = Duration::from_millis(2 * MAX_WALL_CLOCK_SKEW_MS);
+
         let settings = CheckSettings {
             partition_count: plan.topology.partition_count,
             expiry_tolerance: skew + MAX_TTL / 10,

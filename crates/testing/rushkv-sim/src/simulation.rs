@@ -214,6 +214,9 @@ impl Simulation {
         let machine = turn.machine;
         let stop_result = self.world.finish_turn(turn);
         self.oracles.check_turn(&mut self.world, &mut self.cluster, machine)?;
+        if let Some(server) = self.cluster.get_server(machine) {
+            self.clients.record_item_returns(machine, server, self.world.now);
+        }
         if let Some(oracle) = &mut self.version_oracle {
             oracle.check_turn(&self.world, &self.cluster)?;
         }

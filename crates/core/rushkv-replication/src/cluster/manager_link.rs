@@ -16,8 +16,6 @@ use crate::health::window::LatencyWindow;
 /// The interval of retransmissions, and of heartbeats while the server needs a manager.
 const RETRY_INTERVAL: Duration = Duration::from_millis(25);
 const MAX_RETRY_INTERVAL: Duration = Duration::from_millis(200);
-/// The minimum interval of the heartbeats that client requests cause.
-const MIN_REQUESTED_INTERVAL: Duration = Duration::from_millis(5);
 const ADMIN_TIMEOUT: Duration = Duration::from_secs(15);
 const REPORT_INTERVAL: Duration = Duration::from_secs(1);
 /// A manager pushes no map to a server that has been silent for 1 s, so this bound also counts a freeze.
@@ -57,10 +55,6 @@ pub(crate) struct ManagerLink {
 
     heartbeat_sent_at: Option<RunTime>,
     heartbeat_deadline: Instant,
-    /// The reading of the monotonic clock at `heartbeat_sent_at`.
-    heartbeat_time: Instant,
-    /// A client request waits for the next answer to a heartbeat.
-    pub has_clock_waiter: bool,
     /// When a manager first answered that the store runs at another address.
     refused_since: Option<RunTime>,
     needs_contact: bool,
@@ -127,15 +121,6 @@ impl ManagerLink {
         self.needs_contact = true;
     }
 
-    /// Ensures a heartbeat from after `time`, and returns when the next one is due at the latest.
-    pub fn request_heartbeat_after(&mut self, time: Instant) -> Instant {
-        self.has_clock_waiter = true;
-        if self.heartbeat_time <= time {
-            self.heartbeat_deadline = self.heartbeat_time + MIN_REQUESTED_INTERVAL;
-        }
-        self.heartbeat_deadline
-    }
-
     /// Adds a report to the next heartbeat.
     pub fn request_report(&mut self) {
         self.needs_report = true;
@@ -155,7 +140,7 @@ impl ManagerLink {
         {
             return None;
         }
-        (self.heartbeat_sent_at, self.heartbeat_time) = (Some(now), clock.now);
+        self.heartbeat_sent_at = Some(now);
         self.heartbeat_deadline = clock.now + MAX_HEARTBEAT_GAP;
         self.window.pending_since.get_or_insert(now);
         self.needs_contact = false;

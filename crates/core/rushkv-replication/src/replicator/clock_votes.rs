@@ -67,9 +67,6 @@ impl Replicator {
             self.context.notify_server(Notification::ClockStopped(ClockStop { earliest_start, duration }));
         }
         self.apply_sample_effect(effect);
-        if std::mem::take(&mut self.context.manager.has_clock_waiter) {
-            self.context.notify_server(Notification::ManagerClockRead);
-        }
     }
 
     /// Asks the peers and the manager for their clocks.

@@ -14,9 +14,6 @@ use crate::{
     Arrival, EntryRange, Notification, ReplicaRole, ReplicaStatus, Replicator, Route, SizeClass, WriteOutcome,
 };
 
-/// How long a request waits for the manager's clock.
-const MANAGER_CLOCK_TIMEOUT: Duration = Duration::from_millis(100);
-
 impl Replicator {
     /// Returns the next notification. The server drains them before it runs a request, and in every turn.
     #[inline]
@@ -153,19 +150,6 @@ impl Replicator {
         let (primary, state) =
             self.replicas.find_primary(partition).expect("a served partition has a primary");
         primary.require_round_trip(state, &mut self.context, arrival.time)
-    }
-
-    /// Returns whether the manager has answered a heartbeat from after `time`, or is not expected to. If not, sends one.
-    pub fn confirm_manager_clock(&mut self, time: Instant) -> bool {
-        let context = &mut self.context;
-        if context.manager.wall_clock.get_sample().is_some_and(|sample| sample.is_requested_after(time))
-            || !context.is_manager_responsive()
-            || context.clock.now - time >= MANAGER_CLOCK_TIMEOUT
-        {
-            return true;
-        }
-        self.next_tick_at = self.next_tick_at.min(context.manager.request_heartbeat_after(time));
-        false
     }
 
     /// Records answered client requests, of which `slow_count` missed the latency target. Copies yield to them.

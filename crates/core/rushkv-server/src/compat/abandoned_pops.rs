@@ -16,8 +16,6 @@ use crate::executor::waiting::Wait;
 
 /// For this long after the input was drained, new input delays no pop. Otherwise a busy connection would starve them.
 const DRAIN_VALIDITY: Duration = Duration::from_millis(5);
-/// The input also counts as drained after this many bytes. Older proxies send pops on the connection of all other calls.
-const MAX_UNDRAINED_BYTES: usize = 1 << 20;
 /// The limit of the recorded tags. From it on, all waiting pops of the connection are refused.
 const MAX_ABANDONED_COUNT: usize = 1024;
 
@@ -32,8 +30,6 @@ pub(crate) struct PopState {
     drained_until: Instant,
     /// The adjusted arrival time of the latest frame. The proxy sends pings while a pop waits, and none passes a notice.
     frame_arrived_at: Instant,
-    /// The bytes that have been executed since the oldest pop began to wait for the input.
-    undrained_bytes: usize,
 }
 
 impl Server {
@@ -63,13 +59,9 @@ impl Server {
         }
         if connection.parked_count == 0 {
             pops.abandoned_tags.clear();
-        } else if self.waiting.has_queue(Wait::Input(id)) {
-            pops.undrained_bytes += byte_count;
-            if pops.undrained_bytes >= MAX_UNDRAINED_BYTES || !(has_backlog || host.has_unread_input(id)) {
-                pops.undrained_bytes = 0;
-                pops.drained_until = self.arrival_clock.adjust_time(self.now) + DRAIN_VALIDITY;
-                self.waiting.wake_whole_queue(Wait::Input(id));
-            }
+        } else if self.waiting.has_queue(Wait::Input(id)) && !(has_backlog || host.has_unread_input(id)) {
+            pops.drained_until = self.arrival_clock.adjust_time(self.now) + DRAIN_VALIDITY;
+            self.waiting.wake_whole_queue(Wait::Input(id));
         }
     }
 

@@ -59,11 +59,6 @@ impl InputAges {
         }
     }
 
-    /// Makes all bytes at least `age` old.
-    pub(crate) fn raise_ages(&mut self, age: Duration) {
-        self.chunks.iter_mut().for_each(|chunk| chunk.age = chunk.age.max(age));
-    }
-
     /// Returns the age and the arrival of the byte at `offset`, or zero and `NEVER` if that is not in the buffer.
     #[inline]
     pub(crate) fn get_age_and_arrival(&self, offset: usize) -> (Duration, Instant) {

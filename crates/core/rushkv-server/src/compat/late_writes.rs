@@ -7,7 +7,8 @@
 //! - It is refused with `TIMEDOUT` instead of an error that clients retry by themselves.
 //! - It does not start if its client has ended its input. TCP does not show whether that client still reads.
 //!
-//! A blocking write follows only the second rule, because its client expects a long wait.
+//! A blocking write is never late, because its client expects a long wait. [`super::undelivered_items`] has its rules, and
+//! [`super::superseded_writes`] the one that needs no clock.
 //!
 //! A reset also ends the input, because a socket that was closed normally answers the first reply with one. The remaining
 //! requests then run without replies. Each write counts its whole time since its arrival, and no blocking write starts.
@@ -16,16 +17,15 @@
 //! blocking write. It gets `TRYAGAIN` instead of a late start, because only the proxy knows whether its client has left.
 //! See [`crate::compat::abandoned_pops`] and `journal/late-writes.md`.
 
-use std::collections::BTreeMap;
 use std::ops::ControlFlow::{self, Break, Continue};
 
-use rushkv_replication::{Arrival, ClockStop};
+use rushkv_replication::ClockStop;
 use rushkv_types::driver::{ConnectionId, Host};
 use rushkv_types::{Duration, Instant, WallTime};
 
 use crate::Server;
 use crate::executor::execution::Submission;
-use crate::executor::request::{Destination, Operation, Origin, RequestHeader};
+use crate::executor::request::{Destination, Operation, Origin, Request, RequestHeader};
 use crate::executor::waiting::Wait;
 use crate::frontend::connection::Barrier;
 
@@ -60,8 +60,6 @@ pub(crate) struct ArrivalClock {
     due_at: Instant,
     freeze: Option<Freeze>,
     has_input_in_turn: bool,
-    /// For each connection, when a write first found that the end of its input had arrived. These are not adjusted.
-    pub input_ends: BTreeMap<ConnectionId, Arrival>,
 }
 
 impl Default for ArrivalClock {
@@ -73,7 +71,6 @@ impl Default for ArrivalClock {
             due_at: Instant::NEVER,
             freeze: None,
             has_input_in_turn: false,
-            input_ends: BTreeMap::new(),
         }
     }
 }
@@ -170,7 +167,8 @@ impl Server {
             matches!(operation, Operation::Transaction(_))
                 && matches!(commands, [command] if command.get_blocking_condition().is_some())
         };
-        if !is_write || (is_native && !is_proxy_pop()) {
+        let can_be_abandoned = is_write && (origin.is_ordered() || (is_native && is_proxy_pop()));
+        if !can_be_abandoned {
             return LateTimes {
                 start_deadline: Instant::NEVER,
                 reset_deadline: Instant::NEVER,
@@ -203,7 +201,7 @@ impl Server {
     pub(crate) fn check_late_write(
         &mut self,
         host: &mut dyn Host,
-        header: &RequestHeader,
+        request @ Request { header, .. }: &Request<'_>,
     ) -> ControlFlow<Option<Wait>> {
         let connection =
             self.clients.get_connection(header.origin.connection).expect("a request has a connection");
@@ -212,6 +210,9 @@ impl Server {
         }
         if connection.is_native {
             return self.check_proxy_pop(host, header);
+        }
+        if request.can_block() && !header.has_long_work() {
+            return self.check_blocking_write(host, header);
         }
         // A closed socket answers output with a reset, so a client that applies backpressure is still reading.
         let is_reading = connection.is_write_blocked
@@ -241,24 +242,28 @@ impl Server {
         }
     }
 
-    /// Returns the reason to wait if `header` is that of a write whose client has ended its input, until the backups and the
-    /// manager have answered since. Only their clocks can show that it has waited through a stop of both local clocks.
+    /// Refuses the write `request` if a later one has passed it, or it follows a blocking command that the end of the input
+    /// has interrupted. Returns whether it did.
     #[inline]
-    pub(crate) fn confirm_write_age(&mut self, host: &dyn Host, header: &RequestHeader) -> Option<Wait> {
-        let id = header.origin.connection;
-        if header.start_deadline == Instant::NEVER
-            || header.has_long_work()
-            || !host.has_received_input_end(id)
+    pub(crate) fn refuse_abandoned_write(&mut self, host: &mut dyn Host, request: &Request<'_>) -> bool {
+        let RequestHeader { origin, partition, .. } = request.header;
+        if !origin.is_ordered() || request.header.has_long_work() {
+            return false;
+        }
+        let reason = if self.superseded_writes.is_superseded(request) {
+            "has executed a later write of the key since the input ended"
+        } else if self
+            .clients
+            .get_connection(origin.connection)
+            .is_some_and(|connection| connection.refuses_writes)
         {
-            return None;
-        }
-        let ended_at =
-            *self.arrival_clock.input_ends.entry(id).or_insert_with(|| self.replicator.get_arrival(self.now));
-        let has_manager_answered = self.replicator.confirm_manager_clock(ended_at.time);
-        if !self.replicator.confirm_ttl_origin(header.partition, ended_at) {
-            return Some(Wait::Route(header.partition));
-        }
-        (!has_manager_answered).then_some(Wait::ManagerClock)
+            "has ended an earlier blocking command, because the input ended"
+        } else {
+            return false;
+        };
+        host.count_event("server_abandoned_write_refused");
+        self.refuse_request(host, Origin { late_at: Instant::ZERO, ..origin }, partition, reason);
+        true
     }
 
     /// Drops a write of a reset connection, and the input behind it.

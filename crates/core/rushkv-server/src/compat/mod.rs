@@ -12,3 +12,5 @@ pub(crate) mod repeated_pipelines;
 pub(crate) mod resend_risk;
 pub(crate) mod scan_cursors;
 pub(crate) mod stock_redirects;
+pub(crate) mod superseded_writes;
+pub(crate) mod undelivered_items;

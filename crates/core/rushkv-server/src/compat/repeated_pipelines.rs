@@ -96,8 +96,7 @@ pub(crate) struct Pipelines {
     /// Whether the connection is idle, but its latest pipeline may continue until `continuation_deadline`.
     is_suspended: bool,
     continuation_deadline: Instant,
-    /// [`MAX_SEGMENT_GAP`] after the latest input that can have filled a TCP segment.
-    next_segment_deadline: Instant,
+
     /// The slots of the misrouted writes since `misrouted_at`.
     misrouted_slots: BTreeSet<Slot>,
     misrouted_at: Instant,
@@ -109,18 +108,6 @@ pub(crate) struct Pipelines {
 }
 
 impl Pipelines {
-    #[inline]
-    pub(crate) fn record_input(&mut self, input_bytes: usize, now: Instant) {
-        if input_bytes >= MIN_SEGMENT_BYTES {
-            self.next_segment_deadline = now + MAX_SEGMENT_GAP;
-        }
-    }
-
-    /// Returns whether the client may still be sending a pipeline at `now`.
-    pub(crate) fn may_receive_segment(&self, now: Instant) -> bool {
-        now < self.next_segment_deadline
-    }
-
     #[inline]
     pub(crate) fn has_open_pipeline(&self) -> bool {
         self.open_slot.is_some()

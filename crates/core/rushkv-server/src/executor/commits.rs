@@ -9,6 +9,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
+use rushkv_commands::{Command, PopSource};
 use rushkv_metrics::history::DelayCause;
 use rushkv_replication::WriteOutcome;
 use rushkv_types::driver::Host;
@@ -56,6 +57,7 @@ struct UncommittedReply {
     reported_version: Version,
     /// Whether the request is a blocking command, whose client expects a long wait.
     can_block: bool,
+    pop_source: Option<PopSource>,
     received_at: Instant,
     executed_at: Instant,
     summary: RequestSummary,
@@ -123,6 +125,7 @@ impl Server {
         reported_version: Version,
         reply: &[u8],
     ) {
+        let can_block = request.can_block();
         let reply = UncommittedReply {
             dependency,
             next_write: None,
@@ -132,7 +135,12 @@ impl Server {
             is_read: header.envelope.is_none() && header.operation != Operation::Clear && !request.is_write(),
             is_stalled: false,
             reported_version,
-            can_block: request.can_block(),
+            can_block,
+            pop_source: request
+                .commands
+                .first()
+                .filter(|_| can_block && header.origin.is_ordered())
+                .and_then(Command::get_pop_source),
             received_at: header.received_at,
             executed_at: self.now,
             summary: self.summarize_request(request),
@@ -259,7 +267,7 @@ impl Server {
 
     /// Gives up on the replies that have waited at the time `now` for `write_timeout`, or for `reply_timeout` in a stall.
     pub(crate) fn expire_uncommitted_replies(&mut self, host: &mut dyn Host, now: Instant) {
-        let mut expired_replies = Vec::new();
+        let (mut expired_replies, is_draining) = (Vec::new(), self.is_draining());
         let UncommittedReplies { queues, orphans, .. } = &mut self.uncommitted;
         for (&partition, queue) in queues.iter_mut().chain(orphans.iter_mut()) {
             let ServerSettings { reply_timeout, write_timeout, .. } = self.settings;
@@ -268,8 +276,8 @@ impl Server {
                 now - reply.executed_at >= write_timeout
                     || (has_outage
                         && now - reply.received_at >= reply_timeout
-                        && !reply.can_block
-                        && self.clients.risks_resend(reply.origin, now))
+                        && (is_draining
+                            || (!reply.can_block && self.clients.risks_resend(reply.origin, now))))
             };
             if queue.iter().take(if has_outage { usize::MAX } else { 1 }).any(is_expired) {
                 link_next_writes(queue);
@@ -295,6 +303,28 @@ impl Server {
             .map_or(WriteOutcome::Discarded, |entry| self.replicator.get_write_outcome(partition, entry))
     }
 
+    /// Schedules the return of the items in the `reply` of a pop if its client will not get them. Returns whether it did.
+    fn withhold_items(
+        &mut self,
+        host: &dyn Host,
+        partition: PartitionId,
+        reply: &UncommittedReply,
+        outcome: WriteOutcome,
+    ) -> bool {
+        let Dependency::OwnEntry(entry) = reply.dependency else { return false };
+        let is_received = match outcome {
+            // A former primary could not put the items back, and the client may still read.
+            WriteOutcome::Committed if !self.is_map_primary(partition) => true,
+            WriteOutcome::Committed => !self.has_client_left(host, reply.origin.connection),
+            _ => false,
+        };
+        let item_return =
+            reply.pop_source.filter(|_| !is_received).and_then(|source| source.build_return(&reply.bytes));
+        item_return
+            .map(|item_return| self.undelivered_items.add_return(partition, entry, item_return))
+            .is_some()
+    }
+
     #[inline]
     fn finish_reply(
         &mut self,
@@ -306,11 +336,20 @@ impl Server {
         self.uncommitted.reply_count -= 1;
         self.waiting.remove_uncommitted_reply(reply.origin, partition);
         self.log_committed_request(reply.origin.connection, &reply.summary);
+        let is_withheld = reply.pop_source.is_some() && self.withhold_items(host, partition, reply, outcome);
         let Some(connection) = self.clients.modify_connection(reply.origin.connection) else { return };
         connection.uncommitted_reply_bytes -= reply.get_memory_bytes();
         connection.stalled_reply_bytes -= if reply.is_stalled { reply.get_memory_bytes() } else { 0 };
         let may_be_applied = matches!(reply.dependency, Dependency::OwnEntry(_)) && !reply.is_read;
         match outcome {
+            WriteOutcome::Committed if is_withheld => {
+                connection.refuses_writes = true;
+                self.send_error(
+                    host,
+                    reply.origin,
+                    "UNCERTAIN the input ended during the pop, so its items are being put back",
+                )
+            }
             WriteOutcome::Committed => {
                 self.send_reply(host, reply.origin, reply.reported_version, &reply.bytes)
             }

@@ -229,12 +229,15 @@ impl Server {
     ) -> Option<Wait> {
         let header @ RequestHeader { partition, .. } = &request.header;
         if self.arrival_clock.adjust_time(self.now) >= header.reset_deadline
-            && let Break(wait) = self.check_late_write(host, header)
+            && let Break(wait) = self.check_late_write(host, request)
         {
             return wait;
         }
         let is_write = request.is_write() || header.operation == Operation::Clear;
         let route = self.replicator.get_route(*partition, header.ready_at, is_write);
+        if self.is_draining() && !header.has_long_work() {
+            return self.refuse_during_drain(host, header, route);
+        }
         if matches!(route, Route::Hold | Route::Redirect(_))
             && let Break(wait) = self.attempt_backup_read(host, request, sees_pending)
         {
@@ -244,8 +247,10 @@ impl Server {
             Route::Serve if self.refuse_repeated_pipeline(host, header) => return None,
             Route::Serve if self.refuse_new_data(host, request) => return None,
             Route::Serve if !self.confirm_ttl_origin(request) => return Some(Wait::Route(*partition)),
-            Route::Serve if let wait @ Some(_) = self.confirm_write_age(host, header) => return wait,
+
             Route::Serve if let Break(wait) = self.admit_watch(host, header) => return wait,
+            Route::Serve if is_write && self.refuse_abandoned_write(host, request) => return None,
+
             Route::Serve => {}
             Route::Hold => return Some(Wait::Route(*partition)),
             Route::AwaitConfirmation => return Some(Wait::Confirmation(*partition)),
@@ -269,6 +274,9 @@ impl Server {
             request,
             sees_pending || self.outages.follows_uncertain_write(header),
         );
+        if is_write && wait.is_none() {
+            self.superseded_writes.record_write(request);
+        }
         let is_held = matches!(wait, Some(Wait::WriteCapacity(_) | Wait::LearnerPacing(..)));
         if is_held && is_large { Some(Wait::LongQueue(*partition)) } else { wait }
     }

@@ -23,6 +23,8 @@ pub(crate) enum Destination {
     /// After all earlier replies. Valid only until the connection's next request is parsed.
     Next,
     Reserved(ReplyIndex),
+    /// The return with this id. See [`crate::compat::undelivered_items`].
+    Return(u64),
     /// A native reply frame.
     Tag(Tag),
     /// The connection's [`crate::executor::tasks::Task`].
@@ -75,7 +77,7 @@ impl Origin {
     /// Returns whether the request must take effect after the earlier ones of its connection and partition.
     #[inline]
     pub(crate) fn is_ordered(self) -> bool {
-        !matches!(self.destination, Destination::Tag(_) | Destination::Peer(_))
+        !matches!(self.destination, Destination::Tag(_) | Destination::Return(_) | Destination::Peer(_))
     }
 }
 

@@ -63,8 +63,6 @@ pub(crate) enum Wait {
     Precedence(Slot),
     /// The result depends on which wall clock is correct.
     Clocks,
-    /// The write's client has ended its input, and the manager's clock may show that the write is late.
-    ManagerClock,
     /// Another connection has an open watch, or the request yields between two steps. See [`crate::compat::lost_watches`].
     Watches,
 }
@@ -83,12 +81,9 @@ impl Wait {
             Self::Memory => "has a large reply, and the server is short of memory for it",
             Self::Clocks => "cannot decide an expiry, because the wall clocks disagree or cannot be compared",
             Self::Keys => "has too many blocked commands of this connection",
-            Self::Output(_)
-            | Self::Input(_)
-            | Self::ManagerClock
-            | Self::Watches
-            | Self::Predecessor
-            | Self::Precedence(_) => "was not reached before the timeout",
+            Self::Output(_) | Self::Input(_) | Self::Watches | Self::Predecessor | Self::Precedence(_) => {
+                "was not reached before the timeout"
+            }
         }
     }
 }
@@ -569,8 +564,7 @@ impl Server {
         };
         // An element that is popped for a closed socket is lost.
         if connection.has_input_ended && request.blocking_order.is_some() {
-            // The writes behind the command were meant to follow its reply, so they are late.
-            connection.input_ages.raise_ages(self.settings.late_write_timeout);
+            connection.refuses_writes = true;
             self.send_error(host, origin, "TIMEDOUT the input ended while the command was blocked");
             return self.release_request(&request);
         }

@@ -124,6 +124,8 @@ pub(crate) struct Connection {
     pub is_paused: bool,
     /// Whether the client will send nothing more. The connection closes after its last reply.
     pub has_input_ended: bool,
+    /// Whether the end of the input has ended a blocking command. The writes behind that were meant to follow its reply.
+    pub refuses_writes: bool,
     /// Whether the driver has dropped the socket. The input has then ended, and replies are discarded.
     pub is_reset: bool,
     /// The ages of the bytes of `input` from `input_offset` on.

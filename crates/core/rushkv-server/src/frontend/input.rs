@@ -58,17 +58,22 @@ impl Server {
         self.counters.input_bytes += bytes.len() as u64;
         let (arrived_at, now) =
             (self.arrival_clock.record_input(self.now), self.arrival_clock.adjust_time(self.now));
-        let is_first_in_line = !self.clients.has_scheduled();
+        let (is_first_in_line, is_draining) = (!self.clients.has_scheduled(), self.is_draining());
         let Some(connection) = self.clients.modify_connection(id) else { return };
         let previous_read_at = std::mem::replace(&mut connection.description.last_read_at, self.now);
         connection.description.last_input_at = self.monitor.estimate_arrival(previous_read_at, self.now);
         if connection.barrier == Barrier::Closing {
             return;
         }
-        connection.pipelines.record_input(bytes.len(), self.now);
+
         let is_idle = connection.input.is_empty()
             && connection.output.get_reservation_count() + connection.output.get_sendable_bytes() == 0;
         connection.resend_risk.record_input(bytes.len(), is_idle, self.now);
+        // Its library sends these requests again, to another server. A busy client would otherwise delay the exit.
+        if is_draining && !connection.is_native && !connection.resend_risk.has_write() {
+            connection.barrier = Barrier::Closing;
+            return;
+        }
         if is_first_in_line && connection.input.is_empty() {
             let (consumed_bytes, stop) = self.execute_input(host, id, bytes);
             let Some(connection) = self.clients.modify_connection(id) else { return };
@@ -244,7 +249,9 @@ impl Server {
     fn raise_barrier(&mut self, caller: Caller, command: Command<'_>) -> bool {
         let barrier = if self.phase == Phase::AwaitingMap && needs_map(command) {
             Barrier::FirstMap
-        } else if caller.has_unanswered_requests && needs_earlier_replies(command) {
+        } else if caller.has_unanswered_requests
+            && (needs_earlier_replies(command) || (command.get_pop_source().is_some() && !caller.is_queuing))
+        {
             Barrier::EarlierReplies
         } else {
             return false;

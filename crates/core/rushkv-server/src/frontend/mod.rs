@@ -10,6 +10,7 @@ pub(crate) mod permissions;
 pub(crate) mod replies;
 pub(crate) mod reply_queue;
 pub(crate) mod scripts;
+pub(crate) mod shutdown;
 pub(crate) mod single_shard;
 pub(crate) mod topology;
 pub(crate) mod transaction;

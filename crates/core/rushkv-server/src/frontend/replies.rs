@@ -32,6 +32,7 @@ impl Server {
                 native::write_reply(connection.output.get_unordered_buffer(), tag, version, reply)
             }
             Destination::Peer(request_id) => self.answer_forwarded_scan(host, request_id, reply),
+            Destination::Return(id) => self.finish_item_return(host, id, reply),
             Destination::Task => self.handle_task_reply(host, origin.connection, reply),
         }
     }

@@ -53,6 +53,7 @@ impl Node for TestNode {
             Event::PeerUnreachable(address) => Observation::Unreachable(address.to_owned()),
             Event::JobFinished(output) => Observation::Job(*output.downcast().unwrap()),
             Event::ClientClosed(_) => Observation::ClientClosed,
+            Event::ClientInputEnding(_) => return,
             Event::ClientInputEnded(id) => {
                 host.write_client(id, b" and the end");
                 Observation::ClientInputEnded

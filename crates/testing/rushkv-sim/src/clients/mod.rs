@@ -5,6 +5,7 @@
 //! its own pipelines. One more native client, the auditor, sends the requests of the availability and final checks, and
 //! no fault targets it.
 
+mod item_returns;
 mod library;
 mod native;
 mod open_loop;
@@ -93,6 +94,7 @@ pub struct Clients {
     completions: Vec<Completion>,
     /// Whether each operation of the history has its final outcome.
     finished_flags: Vec<bool>,
+    recorded_returns: item_returns::RecordedReturns,
     unresolved_write_counts: BTreeMap<Slot, u32>,
     /// Every request so far.
     pub history: History,
@@ -170,6 +172,7 @@ impl Clients {
             partition_count,
             completions: Vec::new(),
             finished_flags: Vec::new(),
+            recorded_returns: Default::default(),
             unresolved_write_counts: BTreeMap::new(),
             history: History::default(),
             completed_count: 0,

@@ -21,6 +21,7 @@ pub(super) enum Input {
     ClientConnected(ConnectionId, Address),
     ClientReadable(ConnectionId),
     ClientWritable(ConnectionId),
+    ClientInputEnding(ConnectionId),
     ShutdownRequested,
 }
 

@@ -298,7 +298,15 @@ impl World {
                 }
             }
             StreamEvent::Opened | StreamEvent::Closed => {
-                (socket.has_received_end, socket.is_reset) = (true, is_reset)
+                socket.is_reset = is_reset;
+                if !std::mem::replace(&mut socket.has_received_end, true) {
+                    let step = self.push_input(server, Input::ClientReadable(id));
+                    let inbox = &mut self.machines[server].process.as_mut()?.inbox;
+                    let index =
+                        inbox.iter().take_while(|input| matches!(input, Input::ClientInputEnding(_))).count();
+                    inbox.insert(index, Input::ClientInputEnding(id));
+                    return step;
+                }
             }
         }
         self.push_input(server, Input::ClientReadable(id))

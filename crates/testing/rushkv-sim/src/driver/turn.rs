@@ -119,7 +119,9 @@ impl World {
         let (input_count, are_clients_first) =
             (machine.random.draw_between(1, MAX_TURN_INPUT_COUNT), machine.random.draw_chance(1, 2));
         if are_clients_first {
-            inbox.make_contiguous().sort_by_key(|input| !is_request(input));
+            inbox
+                .make_contiguous()
+                .sort_by_key(|input| (!matches!(input, Input::ClientInputEnding(_)), !is_request(input)));
         }
         input_count
     }
@@ -313,6 +315,11 @@ impl Turn {
                 node.handle_event(self, Event::ClientConnected(id, &address));
             }
             Input::ClientReadable(id) => self.read_socket(node, id),
+            Input::ClientInputEnding(id) => {
+                if self.sockets.contains_key(&id) {
+                    node.handle_event(self, Event::ClientInputEnding(id));
+                }
+            }
             Input::ClientWritable(id) => {
                 if self.sockets.contains_key(&id) {
                     self.record_event("writable", id, &[]);

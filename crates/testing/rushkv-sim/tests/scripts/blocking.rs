@@ -254,17 +254,63 @@ fn attempt_in_a_transaction_wakes_a_blocked_attempt_through_their_record() {
 
 /// A library with a socket timeout, such as redis-py 8, closes the connection and repeats the pop on a new one.
 #[test]
-#[should_panic(expected = "the element is lost")]
-fn known_issue_socket_timeout_during_the_commit_of_a_pop_loses_the_element() {
-    let mut script = Script::start_cluster(1, |_| {});
-    let consumer = block_session(&mut script, "BLPOP {q} 0");
-    script.inject_fault(&script.get_members(), FaultKind::SlowDiskMs(10), 1_000);
-    script.run_for(1);
-    let producer = block_session(&mut script, "RPUSH {q} a");
-    script.run_for(5);
-    assert!(script.simulation.operator.sessions[&consumer].0.is_empty(), "the reply has arrived");
-    script.simulation.world.close_client_end(consumer);
-    assert_eq!(script.read_session_text(producer), "1");
-    script.run_for(100);
-    assert_eq!(script.execute_in_session(producer, "LLEN {q}"), "1", "the element is lost");
+fn elements_return_if_their_client_leaves_during_the_commit() {
+    for (pop, write, read, expected) in [
+        ("BLPOP {q} 0", "RPUSH {q} a b", "LRANGE {q} 0 -1", r#"["a","b"]"#),
+        ("BLMPOP 0 1 {q} RIGHT COUNT 2", "RPUSH {q} a b c", "LRANGE {q} 0 -1", r#"["a","b","c"]"#),
+        ("BZPOPMAX {q} 0", "ZADD {q} 1.5 a", "ZRANGE {q} 0 -1 WITHSCORES", r#"["a","1.5"]"#),
+    ] {
+        for is_half_close in [false, true] {
+            let mut script = Script::start_cluster(1, |_| {});
+            let consumer = block_session(&mut script, pop);
+            script.inject_fault(&script.get_members(), FaultKind::SlowDiskMs(10), 1_000);
+            script.run_for(1);
+            let producer = block_session(&mut script, write);
+            script.run_for(5);
+            assert!(script.simulation.operator.sessions[&consumer].0.is_empty(), "the reply has arrived");
+            if is_half_close {
+                script.simulation.world.shut_down_client_output(consumer);
+                assert_eq!(script.read_session_text(consumer), "UNCERTAIN");
+            } else {
+                script.simulation.world.close_client_end(consumer);
+            }
+            script.read_session_text(producer);
+            script.run_for(100);
+            assert_eq!(script.execute_in_session(producer, read), expected, "{pop}");
+        }
+    }
+}
+
+#[test]
+fn element_returns_if_its_pop_commits_after_an_uncertain_reply() {
+    run_script(|script| {
+        let [primary, first, second] = script.get_members();
+        let session = script.open_session(primary);
+        assert_eq!(script.execute_in_session(session, "RPUSH {q} a"), "1");
+        script.inject_fault(&[&MANAGERS[..], &[first, second]].concat(), FaultKind::Freeze, 11_000);
+        script.send_lines(session, "BLPOP {q} 0");
+        script.run_for(5_000);
+        assert_eq!(script.read_session_text(session), "UNCERTAIN");
+        script.wait_for_probe("server_items_returned");
+        assert_eq!(script.execute_in_session(session, "LLEN {q}"), "1");
+    });
+}
+
+#[test]
+fn pop_behind_unread_replies_takes_no_element_before_they_are_written() {
+    run_adjusted_script(
+        |plan| plan.hardware.socket_buffer_bytes = 512,
+        |script| {
+            let (primary, client) = (script.get_primary(), script.simulation.operator.endpoint);
+            let session = script.open_session(primary);
+            assert_eq!(script.execute_in_session(session, "RPUSH {q} a"), "1");
+            script.impair_link(&[primary], &[client], LinkEffect::Hold, 200);
+            script.send_lines(session, &format!("ECHO {}\nBLPOP {{q}} 0", "x".repeat(2_000)));
+            script.run_for(100);
+            script.simulation.world.reset_connections(client);
+            script.run_for(200);
+            let session = script.open_session(primary);
+            assert_eq!(script.execute_in_session(session, "LLEN {q}"), "1");
+        },
+    );
 }

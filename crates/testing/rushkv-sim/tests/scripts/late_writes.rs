@@ -1,9 +1,9 @@
 //! Writes that outlast the timeout of a stock client, and connections whose input has ended.
 
-use rushkv_sim::driver::LinkEffect;
+use rushkv_sim::driver::{Endpoint, LinkEffect};
 use rushkv_sim::plan::{FaultKind, Plan};
 
-use crate::harness::{CRASH, MANAGERS, run_adjusted_script, run_script};
+use crate::harness::{CRASH, MANAGERS, Script, run_adjusted_script, run_script};
 
 #[test]
 fn write_that_waited_out_a_freeze_gets_no_retryable_error() {
@@ -306,18 +306,56 @@ fn write_that_waited_out_a_stop_of_the_monotonic_clock_is_applied_only_if_its_co
     });
 }
 
+/// Suspends `machines` for 2 s, and runs until 100 ms into that. No clock of theirs shows it afterwards.
+fn stop_all_clocks(script: &mut Script, machines: &[Endpoint]) {
+    script.inject_fault(machines, FaultKind::Suspend, 2_000);
+    script.run_for(100);
+    machines.iter().for_each(|&machine| script.simulation.world.clocks[machine].wall_offset_ms -= 2_000);
+}
+
 #[test]
-#[should_panic(expected = "the abandoned write was applied")]
-fn known_issue_write_that_waited_out_a_stop_of_all_clocks_is_not_late() {
+fn abandoned_write_does_not_pass_a_later_one_after_a_stop_of_all_clocks() {
+    // The write waits for a round trip, behind a read, behind a barrier, or behind unread input.
+    let unread_input = format!("{}SET {{late}} 1", "PING\n".repeat(20_000));
+    for lines in [
+        "SET {late} 1 EX 100",
+        "GET {late}\nSET {late} 1",
+        "GET {late}\nWAIT 0 0\nSET {late} 1",
+        &unread_input,
+    ] {
+        for (later_write, expected) in [("SET {late} 2", "2"), ("DEL {late}", "null")] {
+            run_script(|script| {
+                let members = script.get_members();
+                let [abandoned, later] = [(); 2].map(|()| script.open_session(members[0]));
+                // The keys of the load expire first.
+                script.run_for(2_000);
+                script.execute_in_session(later, "SET {late} 0");
+                stop_all_clocks(script, &[MANAGERS, members].concat());
+                script.send_lines(abandoned, lines);
+                script.simulation.world.shut_down_client_output(abandoned);
+                script.run_for(1_000);
+                script.execute_in_session(later, later_write);
+                script.wait_until(|script| script.simulation.operator.sessions[&abandoned].1);
+                assert_eq!(script.execute_in_session(later, "GET {late}"), expected, "{:.40?}", lines);
+            });
+        }
+    }
+}
+
+#[test]
+fn concurrent_clients_that_send_and_close_all_write_one_key() {
     run_script(|script| {
-        let members = script.get_members();
-        let (session, machines) = (script.open_session(members[0]), [MANAGERS, members].concat());
-        script.inject_fault(&machines, FaultKind::Suspend, 2_000);
-        script.run_for(100);
-        machines.iter().for_each(|&machine| script.simulation.world.clocks[machine].wall_offset_ms -= 2_000);
-        script.send_lines(session, "SET {late} 1");
-        script.simulation.world.shut_down_client_output(session);
-        assert_ne!(script.read_session_text(session), "OK", "the abandoned write was applied");
+        let primary = script.get_primary();
+        let sessions = [(); 8].map(|()| script.open_session(primary));
+        script.inject_fault(&[primary], FaultKind::Freeze, 10);
+        for session in sessions {
+            script.send_lines(session, "INCR {half}");
+            script.simulation.world.shut_down_client_output(session);
+            script.run_for(1);
+        }
+        let mut replies = sessions.map(|session| script.read_session_text(session));
+        replies.sort();
+        assert_eq!(replies, ["1", "2", "3", "4", "5", "6", "7", "8"]);
     });
 }
 
@@ -344,8 +382,7 @@ fn write_that_waited_out_a_stop_of_both_clocks_of_its_server_is_applied_only_if_
 }
 
 #[test]
-fn busy_primary_whose_clocks_both_stopped_applies_a_write_only_if_its_connection_is_open() {
-    // Either the backups or the manager show the stop.
+fn busy_primary_whose_clocks_both_stopped_keeps_an_abandoned_write_before_a_later_one() {
     for paused_count in [1, 3] {
         run_script(|script| {
             let members @ [primary, first, second] = script.get_members();
@@ -354,17 +391,15 @@ fn busy_primary_whose_clocks_both_stopped_applies_a_write_only_if_its_connection
             if paused_count == 1 {
                 script.inject_fault(&MANAGERS, FaultKind::Freeze, 3_000);
             }
-            script.inject_fault(&members[..paused_count], FaultKind::Suspend, 2_000);
             // The requests precede the frames that show the stop.
             script.impair_link(&[first, second], &[primary], LinkEffect::Hold, 2_005);
-            script.run_for(100);
-            for &member in &members[..paused_count] {
-                script.simulation.world.clocks[member].wall_offset_ms -= 2_000;
-            }
-            script.send_lines(closed, "SET {late}:closed 1");
-            script.send_lines(open, "SET {late}:open 1");
+            stop_all_clocks(script, &members[..paused_count]);
+            script.send_lines(closed, "SET {late} 1 EX 100");
             script.simulation.world.shut_down_client_output(closed);
-            assert_eq!([closed, open].map(|session| script.read_session_text(session)), ["TIMEDOUT", "OK"]);
+            script.run_for(1_000);
+            assert_eq!(script.execute_in_session(open, "SET {late} 2"), "OK");
+            script.read_session_text(closed);
+            assert_eq!(script.execute_in_session(open, "GET {late}"), "2");
         });
     }
 }

@@ -34,6 +34,7 @@ mod restart;
 mod rollback;
 mod sessions;
 mod shared_connections;
+mod shutdown;
 mod stalls;
 mod status_advice;
 mod superseded;

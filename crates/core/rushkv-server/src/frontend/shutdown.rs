@@ -1,0 +1,69 @@
+//! The last phase of a stopping server: it starts no request, and closes each connection once its client has all replies.
+//!
+//! The proxy closes its connections by the same rule, [`crate::ResendRisk::permits_close`]. The driver limits the duration.
+
+use rushkv_replication::Route;
+use rushkv_types::driver::Host;
+
+use crate::executor::request::RequestHeader;
+use crate::executor::waiting::Wait;
+use crate::server::Phase;
+use crate::{Server, UnfinishedWork};
+
+impl Server {
+    /// Returns whether the server answers every request with a redirect or a refusal.
+    #[inline]
+    pub(crate) fn is_draining(&self) -> bool {
+        matches!(self.phase, Phase::Draining(_))
+    }
+
+    /// Ends the blocked commands of the partitions that could not be handed over.
+    pub(crate) fn begin_draining(&mut self) {
+        self.phase = Phase::Draining(self.now);
+        self.promoted_partitions
+            .clone()
+            .into_iter()
+            .for_each(|partition| self.wake_blocked_partition(partition));
+    }
+
+    /// Redirects or refuses a request that has not started. It never waits, so it returns `None`.
+    #[cold]
+    pub(crate) fn refuse_during_drain(
+        &mut self,
+        host: &mut dyn Host,
+        header: &RequestHeader,
+        route: Route,
+    ) -> Option<Wait> {
+        let RequestHeader { origin, partition, slot, .. } = *header;
+        match route {
+            Route::Redirect(_) => self.redirect_request(host, origin, partition, slot),
+            _ => self.refuse_request(host, origin, partition, "is not served by this stopping server"),
+        }
+        None
+    }
+
+    /// Closes the RESP connections that are finished, and returns whether the server may exit. A native client repeats
+    /// its calls exactly once, so it needs no reply.
+    pub(crate) fn close_finished_connections(&mut self, host: &mut dyn Host) -> bool {
+        for (request_id, origin) in self.admin_requests.drain().collect::<Vec<_>>() {
+            self.replicator.cancel_admin_request(request_id);
+            self.send_error(host, origin, "UNCERTAIN the server has stopped before a manager answered");
+        }
+        let connections = self.clients.iter_connections().filter(|(_, connection)| !connection.is_native);
+        let (finished, unfinished): (Vec<_>, Vec<_>) = connections.partition(|&(id, connection)| {
+            let work = UnfinishedWork {
+                has_replies: connection.has_backlog
+                    || connection.output.get_reservation_count() + connection.output.get_sendable_bytes() > 0
+                    || host.has_undelivered_output(id),
+                has_input: !connection.input.is_empty() || host.has_unread_input(id),
+                has_input_ended: connection.has_input_ended,
+            };
+            connection.resend_risk.permits_close(work, self.now)
+        });
+        let is_drained = unfinished.is_empty();
+        for id in finished.into_iter().map(|(id, _)| id).collect::<Vec<_>>() {
+            self.clients.close_connection(host, id);
+        }
+        is_drained
+    }
+}
