@@ -20,7 +20,7 @@ const KEYS: [&str; 4] = ["a", "b", "c", "d"];
 #[derive(Clone, Default)]
 pub struct StringStore {
     headers: BTreeMap<(Keyspace, Vec<u8>), Vec<u8>>,
-    version: Version,
+    pub version: Version,
 }
 
 impl View for StringStore {

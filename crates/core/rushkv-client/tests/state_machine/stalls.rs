@@ -1,10 +1,12 @@
 //! The stall timeout, and the fences of uncertain writes.
 
-use rushkv_client::{CallError, FenceTable};
-use rushkv_resp::native::DOUBTFUL_EXPIRY_REASON;
-use rushkv_types::Duration;
+use rushkv_client::{CallError, FenceTable, Request};
+use rushkv_commands::PopSource;
+use rushkv_resp::encode_request;
+use rushkv_resp::native::{Batch, DOUBTFUL_EXPIRY_REASON};
+use rushkv_types::{Duration, compute_slot, get_partition};
 
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, PARTITION_COUNT};
 
 const STALL_TIMEOUT_MS: u64 = 1_500;
 
@@ -85,5 +87,32 @@ fn write_with_a_doubtful_expiry_is_repeated_only_without_a_stall_timeout() {
         cluster.servers[2].call_error = None;
         cluster.advance_time(1_000);
         assert_eq!(matches!(cluster.results[write], Some(Ok(_))), !has_stall_timeout);
+    }
+}
+
+#[test]
+fn items_of_an_uncertain_pop_are_returned_once_if_its_fence_shows_that_it_was_executed() {
+    for is_executed in [true, false] {
+        let mut cluster = start_cluster(&FenceTable::default());
+        let (slot, mut commands) = (compute_slot(b"a"), Vec::new());
+        let partition = get_partition(slot, PARTITION_COUNT).to_index();
+        // The model has no lists. The strings in this reply are those of a pop.
+        encode_request(&mut commands, &["MSET", "{a}:key", "a", "{a}:value", "item"]);
+        encode_request(&mut commands, &["MGET", "{a}:key", "{a}:value"]);
+        cluster.partitions[partition].store.version = rushkv_types::Version(100);
+        let batch = Some(Batch { max_reply_bytes: 1_000, predecessor: None });
+        let request = Request { slot, is_write: true, batch, commands: &commands, ..Request::default() };
+        let (server, pop) = (&mut cluster.servers[partition], cluster.results.len());
+        (server.loses_output, server.is_frozen) = (is_executed, !is_executed);
+        cluster.results.push(None);
+        let id = cluster.client.submit_abandonable_call(cluster.now, request, pop).unwrap().unwrap();
+        cluster.client.mark_pop(id, PopSource::ListHead);
+        cluster.advance_time(STALL_TIMEOUT_MS + 100);
+        assert!(matches!(cluster.results[pop], Some(Err(CallError::Uncertain(_)))));
+        cluster.move_primary(partition, (partition + 1) % 6);
+        cluster.advance_time(2_000);
+        let mut item_return = Vec::new();
+        encode_request(&mut item_return, &["LPUSH", "a", "item"]);
+        assert_eq!(cluster.partitions[partition].log, vec![item_return; usize::from(is_executed)]);
     }
 }
