@@ -3,10 +3,9 @@
 # mypy: allow-untyped-calls
 
 import contextlib
-import time
 import unittest
 from collections.abc import Callable
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 from typing import Any
 
 from dev_cluster import DevCluster, wait_until
@@ -44,18 +43,19 @@ def connect_client(cluster: DevCluster) -> RedisCluster:
 
 
 class StockClientTest(unittest.TestCase):
-    @known_issue("applied repeatedly")
-    def test_write_that_the_library_sends_again_is_applied_once(self) -> None:
+    def test_outage_beyond_the_default_timeout_of_the_library_applies_a_write_once(self) -> None:
         cluster = self.enterContext(DevCluster(partition_count=1))
-        client, primary = self.enterContext(connect_client(cluster)), cluster.fetch_primary("counter")
+        primary = cluster.fetch_primary("counter")
+        host, port = primary.address.split(":")
+        client = self.enterContext(RedisCluster(host, int(port)))
         retry_request(lambda: client.set("counter", 0))
         with ThreadPoolExecutor() as executor, contextlib.ExitStack() as stack:
             for server in cluster.servers:
                 if server is not primary:
                     stack.enter_context(server.keep_frozen())
             increment = executor.submit(client.incr, "counter")
-            time.sleep(1.5)  # The socket timeout expires while the write is in the primary's log.
-        # On a loaded machine, the library can exhaust its retries.
+            # The library would send the write again after 5 s.
+            wait([increment], timeout=7)
         with contextlib.suppress(*CLIENT_ERRORS):
             increment.result()
         counter = int(retry_request(lambda: client.get("counter")))

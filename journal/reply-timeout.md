@@ -1,0 +1,47 @@
+# Answering before a library sends a write again
+
+**Problem.** With both backups frozen for 7 s, default redis-py applied one `INCR` twice through the proxy (measured, 3 of 3). No connection was lost: the library waited 5 s, the proxy 15 s and a server 10 s.
+
+## The libraries
+
+Read in their sources, except GLIDE, of which only the Python package's documentation was read.
+
+| Library | Timeout | After it | Errors that it retries |
+|---|---|---|---|
+| Jedis, December 2026 | 2 s | Resets the connection; the cluster client makes 5 attempts | Redirects |
+| go-redis 9.24.1 | 5 s since July 2026 | Sends again, unless the command blocks | `TRYAGAIN`, `CLUSTERDOWN`, `LOADING`, `READONLY`, `MASTERDOWN`, `NOREPLICAS`, also standalone |
+| redis-py 8.2.1 | 5 s | Sends again, 10 times | Redirects, `TRYAGAIN`, `CLUSTERDOWN` in cluster mode |
+| ioredis 6.2.0 | None | Sends unanswered commands again after a close | Redirects, `TRYAGAIN`, `CLUSTERDOWN` in cluster mode |
+| node-redis 6.4.0 | 5 s | Error | Redirects |
+| GLIDE 2.7.0 | 250 ms | Error | Not read |
+
+So the default is 1.5 s, for the proxy too, because Jedis can use it in cluster mode. The proxy's `TRYAGAIN` became `TIMEDOUT`. Jedis was not run: no Maven repository was reachable.
+
+## What counts as waiting
+
+| Option | Outcome |
+|---|---|
+| 1.5 s from the arrival, for every request | Rejected. It fails scripts of 4 s, queues of large writes and bulk loads |
+| The same for all requests of a stalled partition | Built first. Four scripts failed, all for single reads, which a library may repeat freely. Reads now fail early only in a pipeline with a write |
+| The server refuses native calls at its timeout, and the proxy trusts an open attempt | Rejected. A long request after a failover looks like a second outage, and the proxy's option would depend on the servers' |
+| The proxy probes with a read or an empty write | Rejected. The manager confirms reads while both backups are frozen, and a write waits behind a script |
+| The proxy asks `RKV.PARTITION N STALL`, which never waits | Chosen. A probe behind the backlog of an active connection also counts as progress |
+
+A sweep adds at most 100 ms to a stall. Otherwise a pause of the whole machine would fail every write in flight.
+
+## The fence
+
+The first design sent a higher sequence. The same sequence is better: the partition answers it with the stored reply if the write was executed, and that reply returns the items of an uncertain pop.
+A fence per connection or per thread would miss an application's next command from its pool, so all clients of a process share a table. A batch that names a predecessor can execute after the fence of an earlier
+one, so the slot stays blocked until those have ended.
+
+On a direct connection the uncertain write is in the log, but a read that the manager confirms could still pass it. Such reads now observe pending writes.
+
+In 1,000 swarm seeds, 3,391 uncertain writes in 334 runs were followed by an operation of their slot, and none committed later (simulated).
+
+## Costs, and what remains
+
+An outage of 1.5 to 10 s now gives errors for writes that used to succeed late. The path of a request has one atomic load more in the client, and two comparisons in the server.
+
+A reply that takes longer than the library's timeout without a stall, behind a long request or under backpressure, can still be repeated. Refusing it would fail the bulk loads that rely on backpressure.
+So can one whose server freezes or whose connection breaks: the repetition has the bytes of a new write.
