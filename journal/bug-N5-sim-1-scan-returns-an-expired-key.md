@@ -1,6 +1,8 @@
 # N5-sim-1: a scan returns an expired key
 
-Open product bug. Swarm seed 995095019 found it, and a model diagnosed it.
+**Fixed** by the rule in `doubtful-expiry.md`; the regression plan is `scan_returns_an_expired_key`. The rest of this entry precedes that fix.
+
+Swarm seed 995095019 found it, and a model diagnosed it.
 
 **Symptom.** The checker reports that `KEYS` misses `{k.3.3}:s` at 6.15 s. That reply is right, because the key's deadline is 3.526 s.
 The wrong reply is the scan that returns the key at 5.42 s. The checker explains that one by an order in which the key has no deadline, and so fails at the next read.

@@ -1,6 +1,8 @@
 # N5-sim-2: a key expires late after a suspension of all nodes
 
-Open. Swarm seed 995068555 found it, and a model diagnosed it.
+**Fixed** by the rule in `doubtful-expiry.md`; the regression plan is `late_expiry_after_a_suspension_of_all_nodes`. The rest of this entry precedes that fix.
+
+Swarm seed 995068555 found it, and a model diagnosed it.
 
 **Symptom.** A key that is set with `PX 37` by 9.345 s still exists at 9.737 s.
 

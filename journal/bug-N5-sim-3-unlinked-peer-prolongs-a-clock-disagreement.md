@@ -1,6 +1,8 @@
 # N5-sim-3: an unlinked peer prolongs a clock disagreement
 
-**Open.** Found by the simulator's swarm, seeds 995057602 and 995088403, and diagnosed by a model.
+**Fixed** by the rule in `doubtful-expiry.md`; the regression plan is `clock_disagreement_with_an_unlinked_peer`. The rest of this entry precedes that fix.
+
+Found by the simulator's swarm, seeds 995057602 and 995088403, and diagnosed by a model.
 
 ## Symptom
 

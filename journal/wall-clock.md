@@ -1,5 +1,7 @@
 # The wall time is a range
 
+`doubtful-expiry.md` replaces the rules below, except for the range itself.
+
 ## Problem
 
 A server kept one trusted offset between its monotonic clock and the wall time: the median of its own and its peers'

@@ -99,7 +99,7 @@ pub struct Heartbeat {
     pub backup_read_rate: u32,
     /// The result of the latest link check. Every sender includes it.
     pub link_report: Option<LinkReport>,
-    /// The sender's primaries refuse the requests that depend on a remaining TTL.
+    /// The sender's primaries refuse the requests that depend on which wall clock is correct.
     pub has_clock_disagreement: bool,
     /// One element for each of `positions`.
     pub log_suffixes: Vec<(PartitionId, LogSuffix)>,
