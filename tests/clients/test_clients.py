@@ -217,17 +217,9 @@ class StockClientTest(unittest.TestCase):
         with primary.keep_stopped():
             self.wait_for_primaries(primary, False)
             time.sleep(1)  # The library reloads the slot map while it has writes to repeat.
-        numbers = list(map(int, process.communicate()[0].split()))
+        numbers = json.loads(process.communicate()[0])["numbers"]
         self.assertEqual(numbers, sorted(numbers), "the writes were reordered")
 
-    @known_issue("were reordered")
-    def test_node_redis_keeps_the_order_of_writes_through_a_graceful_stop(self) -> None:
-        process = self.start_program("node-redis-order")
-        self.cluster.fetch_primary("numbers").stop_process(signal.SIGTERM)
-        numbers = list(map(int, process.communicate()[0].split()))
-        self.assertEqual(numbers, sorted(numbers), "the writes were reordered")
-
-    @known_issue("Too many Cluster redirections")
     def test_replica_only_reads_of_ioredis_reach_the_primary_if_they_need_it(self) -> None:
         self.assertEqual(self.start_program("ioredis-replica-script").communicate()[0], "1\n")
 

@@ -35,14 +35,21 @@ export async function serveRequests(client, incrementOnce, scanPages) {
   process.exit(0);
 }
 
-// Passes ascending numbers to `appendNumber` without waiting for the replies, until the input ends. Prints the result of `listNumbers`.
-export async function appendNumbers(appendNumber, listNumbers, intervalMilliseconds) {
-  const requests = [await appendNumber('0')];
-  const timer = setInterval(() => requests.push(appendNumber(`${requests.length}`).catch(() => {})), intervalMilliseconds);
+// Appends ascending numbers to the list `key` without waiting for the replies, until the input ends. With the third argument `reads`,
+// it also reads other keys, which makes the library reload its slot map. Prints the list and the errors as JSON.
+export async function appendNumbers(client, key, intervalMilliseconds) {
+  const errors = [];
+  const recordError = (error) => errors.push(String(error));
+  const requests = [await client.rpush(key, '0')];
+  let number = 0;
+  const timer = setInterval(() => {
+    requests.push(client.rpush(key, `${++number}`).catch(recordError));
+    if (process.argv[4] === 'reads') requests.push(client.get(`absent:${number}`).catch(recordError));
+  }, intervalMilliseconds);
   console.log('ready');
   await process.stdin.toArray();
   clearInterval(timer);
   await Promise.all(requests);
-  console.log((await listNumbers()).join(' '));
-  process.exit(0);
+  const numbers = (await client.lrange(key, 0, -1)).map(Number);
+  process.stdout.write(JSON.stringify({ numbers, errors }), () => process.exit(0));
 }

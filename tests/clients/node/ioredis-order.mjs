@@ -1,4 +1,4 @@
-// Appends ascending numbers to the list `numbers` without waiting for the replies, until its input ends. Prints the list.
+// Runs `appendNumbers` with ioredis.
 
 import { Cluster } from 'ioredis';
 import { appendNumbers, ca, password, seeds, username } from './common.mjs';
@@ -9,4 +9,4 @@ const client = new Cluster(seeds, {
   slotsRefreshTimeout: 500,
 });
 client.on('error', () => {});
-await appendNumbers((number) => client.rpush('numbers', number), () => client.lrange('numbers', 0, -1), 5);
+await appendNumbers(client, '{numbers}:ioredis', 1);

@@ -1,6 +1,7 @@
-// The program of ioredis-order.mjs for node-redis.
+// Runs `appendNumbers` with node-redis.
 
 import { appendNumbers } from './common.mjs';
 import { client } from './node-redis-client.mjs';
 
-await appendNumbers((number) => client.rPush('numbers', number), () => client.lRange('numbers', 0, -1), 1);
+const commands = { rpush: client.rPush.bind(client), lrange: client.lRange.bind(client), get: client.get.bind(client) };
+await appendNumbers(commands, '{numbers}:node-redis', 1);

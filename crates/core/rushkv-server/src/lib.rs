@@ -10,6 +10,7 @@
 //! 2. `execution` asks the replicator for the route, and runs the request against the store. A read is
 //!    answered if the lease covers the time of its arrival. A write is appended to the log.
 //!    `backup_reads` answers confirmed reads at other members.
+//!    `forwarding` passes on or redirects a request whose primary is another server.
 //! 3. A request that cannot run yet is copied and parked in `waiting`. A reply that depends on an
 //!    uncommitted entry is kept in `commits`.
 //! 4. `replies` puts the reply into the connection's queue, and `clients` writes each connection once per turn.
@@ -17,13 +18,14 @@
 //! # Invariants
 //!
 //! - `MOVED`, `TRYAGAIN` and `TIMEDOUT` answer only requests that have had no effect and never will.
-//! - The requests of one RESP connection take effect in order within a partition, and are answered in order.
+//! - The requests of one RESP connection take effect in order within a slot, and are answered in order.
 //! - A turn executes a bounded number of requests, so client load cannot starve probes and acknowledgements.
 
 mod admin;
 mod admission;
 mod compat;
 mod executor;
+mod forwarding;
 mod frontend;
 mod server;
 mod settings;

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use rushkv_commands::{ScriptEngine, SharedBuffer};
 use rushkv_replication::{CommittedEntries, EntryRange, Notification, Replicator};
 use rushkv_store::{PayloadSource, Store, StoreEvent, UnappliedEntries, apply_payloads};
-use rushkv_types::driver::{Event, Host, JobOutput, Node};
+use rushkv_types::driver::{ConnectionId, Event, Host, JobOutput, Node};
 use rushkv_types::frame::{FrameKind, split_frame};
 use rushkv_types::storage::{Storage, StorageResult};
 use rushkv_types::{Duration, Instant, PartitionId, Random, TurnShare};
@@ -14,7 +14,6 @@ use crate::admin::exports::{ExportCompletion, Exports};
 use crate::admin::hot_keys::HotKeySampler;
 use crate::admin::monitoring::Monitor;
 use crate::admin::slow_log::SlowLog;
-use crate::compat::departed_primaries::DepartedPrimaries;
 use crate::compat::forwarded_scans::ForwardedScans;
 use crate::compat::late_writes::ArrivalClock;
 use crate::compat::lost_watches::LostWatches;
@@ -26,6 +25,7 @@ use crate::compat::undelivered_items::UndeliveredItems;
 use crate::executor::commits::UncommittedReplies;
 use crate::executor::request::Origin;
 use crate::executor::waiting::{Wait, WaitingRequests};
+use crate::forwarding::Forwarding;
 use crate::frontend::clients::Clients;
 use crate::frontend::departures::Departures;
 use crate::frontend::local::CommandResult;
@@ -80,7 +80,7 @@ pub struct Server {
     pub(crate) superseded_writes: SupersededWrites,
     pub(crate) undelivered_items: UndeliveredItems,
     pub(crate) topology: Topology,
-    pub(crate) departed_primaries: DepartedPrimaries,
+    pub(crate) forwarding: Forwarding,
     pub(crate) scan_cursors: ScanCursors,
     pub(crate) forwarded_scans: ForwardedScans,
     pub(crate) lost_watches: LostWatches,
@@ -124,7 +124,6 @@ impl Server {
         let replicator =
             Replicator::open(settings.replication.clone(), apply_payloads, storage, random.draw_u64())?;
         Ok(Self {
-            departed_primaries: DepartedPrimaries::new(replicator.iter_partitions().collect()),
             replicator,
             store: Store::new(settings.store.clone(), random.draw_u64()),
             clients: Clients::new(&settings, random.draw_u64()),
@@ -145,6 +144,7 @@ impl Server {
             forwarded_scans: ForwardedScans::new(random.fork_stream()),
             scan_cursors: ScanCursors::new(random.fork_stream()),
             lost_watches: LostWatches::new(random.fork_stream()),
+            forwarding: Forwarding::new(random.fork_stream()),
             slow_log: SlowLog::default(),
             monitor: Monitor::default(),
             scripts: ScriptEngine::default(),
@@ -180,6 +180,10 @@ impl Server {
         self.phase == Phase::Running
             && !map.partitions.is_empty()
             && map.is_current(self.replicator.get_member())
+    }
+
+    pub(crate) fn is_stopping(&self) -> bool {
+        !matches!(self.phase, Phase::AwaitingMap | Phase::Running)
     }
 
     /// Returns the counters and gauges. The cost is linear in the number of replicas.
@@ -311,7 +315,10 @@ impl Server {
             Notification::SuccessorChosen(partition) => {
                 self.replicator.send_succession_hint(partition, &self.store.list_cached_keys(partition));
             }
-            Notification::PromotionExpected { partition, hint } => self.store.load_keys(partition, hint),
+            Notification::PromotionExpected { partition, hint } => {
+                self.expect_forwarded_requests(partition);
+                self.store.load_keys(partition, hint)
+            }
             Notification::BackupOpened(entries @ CommittedEntries { partition, .. }) => {
                 self.store.open_backup(host, partition, create_unapplied_entries(entries));
                 self.waiting.wake_partition(partition);
@@ -327,6 +334,7 @@ impl Server {
             }
             Notification::Demoted(partition) => {
                 self.departures.partitions.insert(partition);
+                self.forwarding.demotion_count += 1;
                 self.store.demote_partition(partition);
                 self.promoted_partitions.remove(&partition);
                 self.lost_watches.handle_demotion(partition);
@@ -371,6 +379,16 @@ impl Server {
             StoreEvent::KeysLoaded(partition) => self.replicator.confirm_preparation(partition),
             StoreEvent::Failed(error) => self.replicator.fail_store(error),
         }
+    }
+
+    #[inline]
+    pub(crate) fn receive_client_data(&mut self, host: &mut dyn Host, id: ConnectionId, bytes: &[u8]) {
+        self.replicator.check_clocks(host, self.now);
+        // Notifications wait until a request could observe them, so that commits form larger batches.
+        self.process_notifications(host);
+        // Held requests run before any new input, so that they get the write capacity that was just freed.
+        self.resume_woken_share(host);
+        self.handle_client_data(host, id, bytes)
     }
 
     fn handle_job(&mut self, host: &mut dyn Host, output: JobOutput) {
@@ -487,25 +505,22 @@ impl Node for Server {
         self.monitor.begin_turn(self.now);
         self.arrival_clock.record_readings(self.now, host.read_wall_clock());
         match event {
-            Event::ClientData(id, bytes) => {
-                self.replicator.check_clocks(host, self.now);
-                // Notifications wait until a request could observe them, so that commits form larger batches.
-                self.process_notifications(host);
-                // Held requests run before any new input, so that they get the write capacity that was just freed.
-                self.resume_woken_share(host);
-                self.handle_client_data(host, id, bytes)
-            }
+            Event::ClientData(id, bytes) => self.receive_client_data(host, id, bytes),
             Event::Frame(frame) => match split_frame(frame) {
                 Ok((FrameKind::KeyScan, body)) => {
                     self.process_notifications(host);
                     self.handle_scan_frame(host, body)
                 }
+                Ok((FrameKind::Forwarding, body)) => self.handle_forwarding_frame(host, body),
                 Ok((FrameKind::Health, body)) => {
                     self.topology.record_health(body, self.replicator.get_cluster(), self.now)
                 }
                 _ => self.replicator.handle_frame(host, frame),
             },
-            Event::PeerUnreachable(address) => self.replicator.handle_peer_unreachable(host, address),
+            Event::PeerUnreachable(address) => {
+                self.forget_forwarding_peer(host, address);
+                self.replicator.handle_peer_unreachable(host, address)
+            }
             Event::JobFinished(output) => self.handle_job(host, output),
             Event::ClientConnected(id, address) => self.accept_connection(host, id, address),
             Event::ClientWritable(id) => {
@@ -553,6 +568,7 @@ impl Node for Server {
         self.start_long_requests();
         let departure_deadline = self.announce_departures();
         let watch_deadline = self.update_lost_watches(host);
+        let forwarding_deadline = self.advance_forwarding(host);
         self.flush_clients(host);
         // No output of this turn waits for its loads and its eviction.
         let store_deadline = self.store.finish_turn(host, self.replicator.get_wall_time(self.now));
@@ -580,6 +596,7 @@ impl Node for Server {
             .min(phase_deadline)
             .min(export_deadline)
             .min(watch_deadline)
+            .min(forwarding_deadline)
             .min(client_deadline);
         let deadline = if has_more_work { self.now } else { deadline };
         let deadline = self.arrival_clock.finish_turn(started_at + turn_duration, deadline);

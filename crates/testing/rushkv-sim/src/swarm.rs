@@ -14,8 +14,8 @@ use sequences::{SEQUENCE_KINDS, SequenceKind};
 
 use crate::driver::{EngineOperation, Hardware, LinkEffect};
 use crate::plan::{
-    DataLoss, Fault, FaultKind, LinkDirection, Load, Outage, OutageKind, PLAN_FORMAT_VERSION, Plan, StopKind,
-    Target, Topology, Trigger, Tuning,
+    DataLoss, Fault, FaultKind, LinkDirection, Load, Outage, OutageKind, PLAN_FORMAT_VERSION, PausePositions,
+    Plan, StopKind, Target, Topology, Trigger, Tuning,
 };
 
 /// A family of faults that a seed enables or disables as a whole.
@@ -125,6 +125,7 @@ pub fn draw_plan(seed: u64) -> Plan {
     }
     faults.sort_by_key(|fault| fault.at_ms);
     (plan.faults, plan.outages) = (faults, outages);
+    plan.load.library_pauses = seed.is_multiple_of(2).then_some(PausePositions::WithinRequests);
     upgrades::add_upgrade(&mut plan);
     plan
 }

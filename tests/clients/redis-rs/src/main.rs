@@ -1,5 +1,7 @@
 //! The redis-rs program. test_clients.py describes its arguments and its protocol.
 
+mod pipelines;
+
 use std::collections::HashSet;
 use std::error::Error;
 use std::path::Path;
@@ -43,8 +45,12 @@ async fn check_commands(connection: &mut ClusterConnection) -> RedisResult<()> {
 #[tokio::main]
 async fn main() -> Result<(), Box<dyn Error>> {
     let arguments: Vec<_> = std::env::args().collect();
-    let client = create_client(&arguments[1], arguments[2].as_ref(), arguments.len() > 3)?;
+    let mode = arguments.get(3).map_or("", String::as_str);
+    let client = create_client(&arguments[1], arguments[2].as_ref(), mode == "replicas")?;
     let mut connection = client.get_async_connection().await?;
+    if matches!(mode, "reads" | "writes") {
+        return Ok(pipelines::append_numbers(connection, mode == "reads").await?);
+    }
     check_commands(&mut connection).await?;
     println!("ready");
     for line in std::io::stdin().lines() {

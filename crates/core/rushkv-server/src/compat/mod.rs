@@ -1,14 +1,12 @@
 //! The rules that keep stock Redis libraries correct across changes of primary, reconnects and timeouts.
 
 pub(crate) mod abandoned_pops;
-pub(crate) mod departed_primaries;
 pub(crate) mod forwarded_scans;
 pub(crate) mod input_ages;
 pub(crate) mod keyspace_scope;
 pub(crate) mod late_writes;
 pub(crate) mod lost_watches;
 pub(crate) mod outages;
-pub(crate) mod repeated_pipelines;
 pub(crate) mod resend_risk;
 pub(crate) mod scan_cursors;
 pub(crate) mod stock_redirects;

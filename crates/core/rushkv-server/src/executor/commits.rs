@@ -151,13 +151,6 @@ impl Server {
             if !reply.is_read {
                 connection.resend_risk.record_write();
             }
-            if matches!(dependency, Dependency::OwnEntry(_)) {
-                connection.pipelines.record_logged_write(
-                    reply.origin.pipeline_role,
-                    header.partition,
-                    self.now,
-                );
-            }
         }
         self.waiting.add_uncommitted_reply(reply.origin, header.partition);
         self.uncommitted.reply_count += 1;

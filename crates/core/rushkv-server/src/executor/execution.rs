@@ -102,7 +102,9 @@ impl Server {
     ) -> CommandResult {
         let slot = slot.or_else(|| self.choose_script_slot(submission.commands));
         let Some(slot) = slot else { return self.execute_keyless_commands(host, &submission) };
+        submission.origin.pipeline_position = self.assign_pipeline_position(&submission, slot);
         let Ok(partition_count) = self.get_partition_count() else {
+            self.record_rejection(submission.origin, true);
             let origin =
                 Origin { late_at: self.compute_late_times(&submission).late_at, ..submission.origin };
             return Err(
@@ -142,8 +144,7 @@ impl Server {
         let (LateTimes { start_deadline, reset_deadline, late_at }, read_mode) =
             (self.compute_late_times(&submission), self.choose_read_mode(&submission, partition));
         let watch_role = self.choose_watch_role(&submission, partition);
-        let pipeline_role = self.assign_pipeline_role(&submission, slot);
-        let origin = Origin { late_at, read_mode, watch_role, pipeline_role, ..submission.origin };
+        let origin = Origin { late_at, read_mode, watch_role, ..submission.origin };
         let Submission { operation, protocol, envelope, watches, frames, commands, .. } = submission;
         let header = RequestHeader {
             origin,
@@ -165,9 +166,6 @@ impl Server {
             .filter(|buffer| frames.len() * 2 >= buffer.0.len() && buffer.find_range(frames).is_some())
             .cloned();
         let request = Request { header, watches, frames, commands, buffer: buffer.as_ref() };
-        if self.detect_redirected_predecessor(&request) {
-            return self.refuse_request(host, origin, partition, "changed its primary during the pipeline");
-        }
         let predecessors = self.waiting.get_predecessors(origin, partition);
         let wait = match predecessors.is_any_parked {
             true => Some(Wait::Predecessor),
@@ -233,6 +231,9 @@ impl Server {
         {
             return wait;
         }
+        if let Break(wait) = self.check_pipeline_order(host, request) {
+            return wait;
+        }
         let is_write = request.is_write() || header.operation == Operation::Clear;
         let route = self.replicator.get_route(*partition, header.ready_at, is_write);
         if self.is_draining() && !header.has_long_work() {
@@ -244,7 +245,6 @@ impl Server {
             return wait;
         }
         match route {
-            Route::Serve if self.refuse_repeated_pipeline(host, header) => return None,
             Route::Serve if self.refuse_new_data(host, request) => return None,
             Route::Serve if !self.confirm_ttl_origin(request) => return Some(Wait::Route(*partition)),
 
@@ -254,10 +254,7 @@ impl Server {
             Route::Serve => {}
             Route::Hold => return Some(Wait::Route(*partition)),
             Route::AwaitConfirmation => return Some(Wait::Confirmation(*partition)),
-            Route::Redirect(_) => {
-                self.redirect_request(host, header.origin, *partition, header.slot);
-                return None;
-            }
+            Route::Redirect(_) => return self.handle_misrouted_request(host, request),
         }
         if is_write && self.waiting.blocked.has_preceding_request(header) {
             return Some(Wait::Precedence(header.slot));

@@ -12,8 +12,8 @@ use rushkv_types::driver::ConnectionId;
 use rushkv_types::{Duration, Instant, PartitionId, Slot, Version};
 
 use crate::admin::monitoring::RequestTiming;
-use crate::compat::repeated_pipelines::PipelineRole;
 use crate::executor::blocking::BlockingOrder;
+use crate::forwarding::pipelines::PipelinePosition;
 use crate::frontend::local::CommandResult;
 use crate::frontend::reply_queue::ReplyIndex;
 
@@ -57,7 +57,8 @@ pub(crate) struct Origin {
     /// Whether the client accepts the answer of a backup, and the request was sent to one.
     pub read_mode: ReadMode,
     pub watch_role: WatchRole,
-    pub pipeline_role: PipelineRole,
+    /// Present for a RESP request with keys.
+    pub pipeline_position: Option<PipelinePosition>,
 }
 
 impl Origin {
@@ -70,7 +71,7 @@ impl Origin {
             late_at: Instant::NEVER,
             read_mode: ReadMode::Primary,
             watch_role: WatchRole::None,
-            pipeline_role: PipelineRole::None,
+            pipeline_position: None,
         }
     }
 

@@ -41,6 +41,8 @@ pub(crate) enum Wait {
     Route(PartitionId),
     /// The read needs a lease or a confirmation. It does not wait behind the writes that these would not release.
     Confirmation(PartitionId),
+    /// Earlier requests of the client may still be on their way through another server. See [`crate::forwarding`].
+    Forwarding(PartitionId),
     /// The partition accepts no more writes for now.
     WriteCapacity(PartitionId),
     /// The writes of this class have used up their share of the rate that lets a learner catch up.
@@ -71,7 +73,7 @@ impl Wait {
     /// Returns the reason that a refusal gives, as a predicate of "partition 7".
     pub(crate) fn describe_reason(self) -> &'static str {
         match self {
-            Self::Route(_) | Self::Confirmation(_) => "is reconfiguring",
+            Self::Route(_) | Self::Confirmation(_) | Self::Forwarding(_) => "is reconfiguring",
             Self::WriteCapacity(_) => {
                 "is not accepting writes: it is overloaded, short of members or out of space"
             }
@@ -249,6 +251,17 @@ impl WaitingRequests {
     pub(crate) fn has_held_request(&self, wait: Wait, time: Instant) -> bool {
         let first = self.queues.get(&wait).and_then(|queue| queue.requests.front());
         first.is_some_and(|request| request.held_since <= time)
+    }
+
+    /// Returns whether a RESP request for the primary of `partition` waits to be executed, forwarded or redirected.
+    pub(crate) fn has_held_pipeline(&self, partition: PartitionId) -> bool {
+        let waits = [Wait::Route(partition), Wait::Confirmation(partition), Wait::Forwarding(partition)];
+        let queued = waits.iter().filter_map(|wait| self.queues.get(wait)).flat_map(|queue| &queue.requests);
+        queued.chain(&self.runnable).any(|ParkedRequest { header, .. }| {
+            header.partition == partition
+                && header.origin.pipeline_position.is_some()
+                && header.origin.read_mode == ReadMode::Primary
+        })
     }
 
     /// Returns whether a read waits for `wait`, and has been held since `time` or earlier.

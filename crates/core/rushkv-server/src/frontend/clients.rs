@@ -224,8 +224,10 @@ impl Clients {
 
     /// Closes a connection without sending its remaining replies.
     pub(crate) fn close_connection(&mut self, host: &mut dyn Host, id: ConnectionId) {
-        if self.connections.get(&id).is_some_and(|connection| !connection.is_reset) {
-            host.close_client(id);
+        match self.connections.get(&id).filter(|connection| !connection.is_reset).map(|each| &each.tunnel) {
+            Some(Some(tunnel)) => tunnel.close_tunnel(host),
+            Some(None) => host.close_client(id),
+            None => {}
         }
         self.remove_connection(id);
     }
@@ -418,7 +420,10 @@ impl Clients {
         }
         if should_pause != connection.is_paused {
             connection.is_paused = should_pause;
-            host.set_client_paused(id, should_pause);
+            match &mut connection.tunnel {
+                Some(tunnel) => tunnel.set_paused(host, should_pause),
+                None => host.set_client_paused(id, should_pause),
+            }
         }
         self.update_charge(id);
     }
@@ -437,14 +442,6 @@ impl Clients {
     fn flush_connection(&mut self, host: &mut dyn Host, id: ConnectionId) -> bool {
         let Some(connection) = self.connections.get_mut(&id) else { return false };
         connection.is_dirty = false;
-        // This precedes the last reply, after which the next pipeline can arrive at once.
-        if connection.pipelines.has_open_pipeline()
-            && connection.input.is_empty()
-            && connection.output.get_reservation_count() == 0
-            && !(connection.pipelines.has_write_or_error() && host.has_unread_input(id))
-        {
-            connection.pipelines.record_idle_connection();
-        }
         let mut written_bytes = 0;
         while !connection.is_write_blocked && connection.output.get_sendable_bytes() > 0 {
             if written_bytes == MAX_WRITE_BYTES_PER_TURN {
@@ -454,7 +451,11 @@ impl Clients {
             let bytes = connection.output.get_sendable();
             let bytes = &bytes[..bytes.len().min(MAX_WRITE_BYTES_PER_TURN - written_bytes)];
             let started_at = (bytes.len() >= LARGE_OUTPUT_BYTES).then(|| host.read_clock());
-            let accepted_bytes = if connection.is_reset { bytes.len() } else { host.write_client(id, bytes) };
+            let accepted_bytes = match &mut connection.tunnel {
+                Some(tunnel) => tunnel.write_bytes(host, bytes),
+                None if connection.is_reset => bytes.len(),
+                None => host.write_client(id, bytes),
+            };
             self.large_output_duration += started_at.map_or(Duration::ZERO, |time| host.read_clock() - time);
             connection.is_write_blocked = accepted_bytes < bytes.len();
             connection.output.consume_sendable(accepted_bytes);

@@ -7,10 +7,10 @@ use rushkv_types::Instant;
 use crate::compat::abandoned_pops::PopState;
 use crate::compat::input_ages::InputAges;
 use crate::compat::keyspace_scope::Assignment;
-use crate::compat::repeated_pipelines::Pipelines;
 use crate::compat::resend_risk::ResendRisk;
-use crate::compat::stock_redirects::AnnouncedPrimaries;
 use crate::executor::tasks::Task;
+use crate::forwarding::pipelines::Pipelines;
+use crate::forwarding::tunnel::Tunnel;
 use crate::frontend::clients::LARGE_TRANSFER_BYTES;
 use crate::frontend::reply_queue::ReplyQueue;
 use crate::frontend::transaction::Transaction;
@@ -147,7 +147,8 @@ pub(crate) struct Connection {
     /// The primaries in the last reply to `CLUSTER NODES`.
     pub listed_assignment: Option<Assignment>,
     pub pipelines: Pipelines,
-    pub announced_primaries: AnnouncedPrimaries,
+    /// Present if the client is another server, so that the driver does not know the connection.
+    pub tunnel: Option<Box<Tunnel>>,
     pub description: ClientDescription,
 }
 
@@ -201,6 +202,7 @@ impl Connection {
         self.input.len().max(if self.admission == Admission::Granted { MAX_VALUE_BYTES } else { 0 })
             + self.output.get_memory_bytes()
             + self.parked_bytes
+            + self.pipelines.get_memory_bytes()
             + self.uncommitted_reply_bytes
             + self.transaction.as_ref().map_or(0, |transaction| transaction.get_memory_bytes())
             + self.task.as_ref().map_or(0, |task| task.get_memory_bytes())

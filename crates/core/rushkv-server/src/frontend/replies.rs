@@ -89,16 +89,12 @@ impl Server {
         }
         // A library would repeat the request behind a later write of its pipeline, which may still be applied.
         let precedes_write = self.waiting.get_predecessors(origin, partition).has_following_write;
-        let code = match precedes_write || self.follows_logged_write(origin, partition) {
+        let code = match precedes_write || self.follows_applied_write(origin) {
             true => "TIMEDOUT",
             false => self.choose_error_code(host, origin, "TRYAGAIN"),
         };
         if code == "TRYAGAIN" {
-            self.record_retryable_reply(origin, partition);
-            if self.clients.get_connection(origin.connection).is_some_and(|connection| connection.has_backlog)
-            {
-                self.record_redirect(origin, partition);
-            }
+            self.record_rejection(origin, true);
         }
         self.send_error(
             host,
@@ -145,13 +141,9 @@ impl Server {
         partition: PartitionId,
         slot: Slot,
     ) {
-        if self.detect_scattered_write(origin, partition, slot) {
-            self.counters.refusals += 1;
-            // The library may be repeating a write that the former primary has applied.
-            let message = format!(
-                "UNCERTAIN partition {partition} changed its primary, and a redirect could reorder the writes; this attempt was not applied"
-            );
-            return self.send_error(host, origin, message);
+        if self.follows_applied_write(origin) {
+            self.record_rejection(origin, false);
+            return self.refuse_request(host, origin, partition, "changed its primary");
         }
         let own_address = &self.settings.replication.info.client_address;
         let route = native::Route::from_map(self.replicator.get_map(), partition);
@@ -160,7 +152,6 @@ impl Server {
             route.address != own_address
                 && origin.watch_role == WatchRole::None
                 && !self.is_late(host, origin)
-                && !self.follows_logged_write(origin, partition)
         }) else {
             return self.refuse_request(host, origin, partition, "changed its primary");
         };
@@ -172,11 +163,9 @@ impl Server {
             }
         } else {
             let (primary_host, port) = split_address(route.address);
-            let target = format!("{slot} {primary_host}:{port}");
-            let code = self.choose_redirect_code(origin, partition);
-            self.record_redirect(origin, partition);
-            self.record_retryable_reply(origin, partition);
-            self.send_error(host, origin, format!("{code} {target}"));
+            let message = format!("MOVED {slot} {primary_host}:{port}");
+            self.record_rejection(origin, true);
+            self.send_error(host, origin, message);
         }
     }
 
@@ -218,10 +207,6 @@ impl Server {
     /// Updates the topology replies from the map, and pushes the changed routes to the subscribers.
     pub(crate) fn publish_routes(&mut self) {
         let changed_partitions = self.topology.update_routes(self.replicator.get_map());
-        if !changed_partitions.is_empty() {
-            let own_store = self.replicator.get_member().store;
-            self.departed_primaries.record_map(self.replicator.get_map(), own_store, self.now);
-        }
         if changed_partitions.is_empty() || self.clients.subscribers.is_empty() {
             return;
         }

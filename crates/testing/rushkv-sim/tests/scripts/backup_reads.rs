@@ -112,9 +112,12 @@ fn backup_leaves_an_expired_key_to_the_primary_until_a_later_time_has_committed(
         script.execute_in_session(writer, "SET {x}:a 1 PX 20");
         assert_eq!(script.execute_in_session(reader, "GET {x}:a"), "1");
         script.run_for(25);
-        assert_eq!(script.execute_in_session(reader, "GET {x}:a"), "MOVED");
+        let initial_count = script.count_probe("server_request_forwarded");
+        assert_eq!(script.execute_in_session(reader, "GET {x}:a"), "null");
+        assert_eq!(script.count_probe("server_request_forwarded"), initial_count + 1);
         script.execute_in_session(writer, "SET {x}:b 1");
         assert_eq!(script.execute_in_session(reader, "EXISTS {x}:a"), "0");
+        assert_eq!(script.count_probe("server_request_forwarded"), initial_count + 1);
     });
 }
 

@@ -217,7 +217,7 @@ fn write_behind_woken_clients_is_refused_after_the_hold_timeout() {
             let consumers: Vec<_> = (0..600).map(|_| block_session(script, "BLPOP {q} 0")).collect();
             let session =
                 block_session(script, &format!("RPUSH {{q}}{}\nSET {{q}}:next 1", " a".repeat(600)));
-            assert_eq!([(); 2].map(|()| script.read_session_text(session)), ["600", "TRYAGAIN"]);
+            assert_eq!([(); 2].map(|()| script.read_session_text(session)), ["600", "TIMEDOUT"]);
             consumers.into_iter().for_each(|consumer| assert_popped(script, consumer, "a"));
         },
     );

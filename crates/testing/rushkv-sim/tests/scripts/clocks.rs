@@ -520,7 +520,8 @@ fn backup_whose_clock_jumped_ahead_with_that_of_its_primary_reports_no_ttl() {
             set_wall_clock_error(script, machine, 60_000);
         }
         script.run_load(3_000);
-        assert_eq!(script.execute_in_session(session, "TTL {s}:k"), "MOVED");
+        // The primary refuses the forwarded read too.
+        assert_eq!(script.execute_in_session(session, "TTL {s}:k"), "TIMEDOUT");
     });
 }
 
@@ -866,7 +867,7 @@ fn tie_reports_only_a_ttl_that_is_far_from_the_doubt_after_a_drift_or_a_jump() {
             );
             assert_eq!(
                 execute_lines(script, &lines),
-                "TRYAGAIN",
+                "TIMEDOUT",
                 "{step_count} steps of {step_ms} ms, member {index}"
             );
         }

@@ -399,8 +399,15 @@ fn scans_request_the_pages_of_many_partitions_at_once() {
     let round_trip_count = (script.simulation.world.now - start_time) / (10 * MILLISECOND);
     assert!(round_trip_count <= 3, "KEYS took {round_trip_count} round trips");
     // SCAN has 1, 4, 20 and then all pages in progress. Each takes one round trip to its primary, and one for its confirmation.
-    let start_time = script.simulation.world.now;
-    assert_eq!(script.execute_in_session(session, "SCAN 0 MATCH absent:* COUNT 1000"), r#"["0",[]]"#);
-    let round_trip_count = (script.simulation.world.now - start_time) / (10 * MILLISECOND);
+    let round_trip_counts = [(); 3].map(|()| {
+        let start_time = script.simulation.world.now;
+        assert_eq!(script.execute_in_session(session, "SCAN 0 MATCH absent:* COUNT 1000"), r#"["0",[]]"#);
+        (script.simulation.world.now - start_time) / (10 * MILLISECOND)
+    });
+    // The median, because an outlier of the network's latency would count as a round trip.
+    let round_trip_count = round_trip_counts[0].clamp(
+        round_trip_counts[1].min(round_trip_counts[2]),
+        round_trip_counts[1].max(round_trip_counts[2]),
+    );
     assert!(round_trip_count <= 9, "SCAN took {round_trip_count} round trips");
 }

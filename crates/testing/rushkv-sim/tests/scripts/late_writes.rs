@@ -7,7 +7,8 @@ use crate::harness::{CRASH, MANAGERS, Script, run_adjusted_script, run_script};
 
 #[test]
 fn write_that_waited_out_a_freeze_gets_no_retryable_error() {
-    for (freeze_ms, expected) in [(600, "MOVED"), (1_000, "TIMEDOUT"), (3_000, "TIMEDOUT")] {
+    let (forwarded, refused) = (["OK", "[2]", "2", "OK"], ["TIMEDOUT", "TIMEDOUT", "TIMEDOUT", "MOVED"]);
+    for (freeze_ms, [set, exec, get, next_set]) in [(600, forwarded), (1_000, refused), (3_000, refused)] {
         run_script(|script| {
             let primary = script.get_primary();
             script.execute_command("SET {s}:a 1");
@@ -16,9 +17,9 @@ fn write_that_waited_out_a_freeze_gets_no_retryable_error() {
             script.send_lines(session, "SET {late} 1\nMULTI\nINCR {late}\nEXEC\nGET {late}");
             script.execute_command("SET {s}:a 2");
             let replies = [(); 5].map(|()| script.read_session_text(session));
-            assert_eq!(replies, [expected, "OK", "QUEUED", expected, "MOVED"], "{freeze_ms} ms");
+            assert_eq!(replies, [set, "OK", "QUEUED", exec, get], "{freeze_ms} ms");
             script.run_for(5);
-            assert_eq!(script.execute_in_session(session, "SET {late} 1"), "MOVED");
+            assert_eq!(script.execute_in_session(session, "SET {late} 1"), next_set);
         });
     }
 }

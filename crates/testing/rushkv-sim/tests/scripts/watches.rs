@@ -42,10 +42,10 @@ fn former_primary_answers_the_reads_after_watch_and_aborts_the_transaction() {
 }
 
 #[test]
-fn command_after_watch_that_needs_the_primary_fails_before_it_is_redirected() {
+fn command_after_watch_that_needs_the_primary_fails_before_it_is_forwarded() {
     run_script(|script| {
         let session = watch_key_and_replace_primary(script);
-        for expected in ["TIMEDOUT", "MOVED"] {
+        for expected in ["TIMEDOUT", "1"] {
             assert_eq!(script.execute_in_session(session, "INCR {w}:counter"), expected);
         }
         assert_eq!(execute_transaction(script, session), "null");

@@ -68,7 +68,7 @@ impl LostWatches {
         Wait::Watches
     }
 
-    fn get_session_id(&self, connection: ConnectionId) -> u64 {
+    pub(crate) fn get_session_id(&self, connection: ConnectionId) -> u64 {
         self.first_session_id.wrapping_add(connection)
     }
 }

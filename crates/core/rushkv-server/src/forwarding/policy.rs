@@ -1,0 +1,193 @@
+//! The choice among forwarding, `MOVED` and an error. See [`super::pipelines`] for runs and bursts.
+//!
+//! Libraries reload their slot map only after `MOVED`, so some request must get it.
+//!
+//! - **Duplicates.** It gets `MOVED` only if no earlier write of its run has been executed or forwarded. The later requests of its
+//!   slot then get `MOVED` too. So no pipeline that a library repeats as a whole has been applied in part.
+//! - **Order.** A library can send new requests to the primary before it repeats all redirected ones. So a connection with
+//!   overlapping requests is observed first, and gets `MOVED` only for a slot whose requests have not overlapped.
+//!
+//! A request that cannot be forwarded gets `MOVED`, or `TIMEDOUT` behind a write of its run in the same burst.
+
+use std::ops::ControlFlow::{self, Break, Continue};
+
+use rushkv_resp::native::ReadMode;
+use rushkv_types::FeatureVersion;
+use rushkv_types::driver::Host;
+
+use super::pipelines::{PipelinePosition, Pipelines};
+use super::tunnel::is_tunnel;
+use crate::Server;
+use crate::executor::request::{Destination, Operation, Origin, Request, RequestHeader, WatchRole};
+use crate::executor::waiting::Wait;
+
+/// The number of forwarded requests that show in which slots the requests of a connection overlap.
+const OBSERVED_REQUEST_COUNT: u32 = 128;
+
+impl Server {
+    /// Keeps the request behind the earlier ones of its client that were forwarded or rejected. Unless it may continue to its route,
+    /// returns the reason to wait, or `None` after it has been forwarded or answered.
+    #[inline]
+    pub(crate) fn check_pipeline_order(
+        &mut self,
+        host: &mut dyn Host,
+        request @ Request { header, .. }: &Request<'_>,
+    ) -> ControlFlow<Option<Wait>> {
+        let RequestHeader { origin, partition, slot, .. } = *header;
+        let Some(position) = origin.pipeline_position else {
+            if is_tunnel(origin.connection) && request.is_write() {
+                self.record_forwarded_write(header);
+            }
+            return Continue(());
+        };
+        // A request with a ticket has passed these checks, and may have logged fragments.
+        if header.ticket.is_some() {
+            return Continue(());
+        }
+        if self.forwarding.sessions.find_slot_load(origin.connection, slot).is_some() {
+            let is_forwarded =
+                !self.is_map_primary(partition) && self.should_forward(host, request, position);
+            return Break(match is_forwarded {
+                true => self.forward_in_order(host, request),
+                false => Some(self.forwarding.begin_wait(partition)),
+            });
+        }
+        if self.get_pipelines(origin).is_some_and(|pipelines| pipelines.has_rejection(slot)) {
+            self.check_rejected_slot(host, header, position)?;
+        }
+        if self.forwarding.barriers.has_forwarders() && !self.pass_barrier(header) {
+            return Break(Some(self.forwarding.begin_wait(partition)));
+        }
+        Continue(())
+    }
+
+    #[cold]
+    fn check_rejected_slot(
+        &mut self,
+        host: &mut dyn Host,
+        &RequestHeader { origin, partition, slot, .. }: &RequestHeader,
+        position: PipelinePosition,
+    ) -> ControlFlow<Option<Wait>> {
+        let is_primary = self.is_map_primary(partition);
+        let connection = self.clients.modify_connection(origin.connection).expect("it has a rejection");
+        if !connection.pipelines.follows_repeated_request(position) {
+            if is_primary {
+                connection.pipelines.end_rejection(position);
+            }
+            return Continue(());
+        }
+        match is_primary {
+            true => self.refuse_request(
+                host,
+                origin,
+                partition,
+                "did not serve an earlier request of the pipeline",
+            ),
+            false => self.redirect_request(host, origin, partition, slot),
+        }
+        Break(None)
+    }
+
+    /// Forwards or redirects a request whose primary is another server, or returns the reason to wait.
+    #[cold]
+    pub(crate) fn handle_misrouted_request(
+        &mut self,
+        host: &mut dyn Host,
+        request: &Request<'_>,
+    ) -> Option<Wait> {
+        let RequestHeader { origin, partition, slot, .. } = request.header;
+        if origin.pipeline_position.is_some_and(|position| self.should_forward(host, request, position)) {
+            return self.forward_in_order(host, request);
+        }
+        self.redirect_request(host, origin, partition, slot);
+        None
+    }
+
+    /// Forwards `request`, unless it must wait for the outcome of earlier writes that this server has logged.
+    fn forward_in_order(&mut self, host: &mut dyn Host, request: &Request<'_>) -> Option<Wait> {
+        let RequestHeader { origin, partition, .. } = request.header;
+        if self.waiting.get_predecessors(origin, partition).is_any_uncommitted {
+            return Some(self.forwarding.begin_wait(partition));
+        }
+        self.forward_request(host, request);
+        None
+    }
+
+    fn should_forward(&self, host: &mut dyn Host, request: &Request<'_>, position: PipelinePosition) -> bool {
+        let RequestHeader { origin, slot, .. } = request.header;
+        let Some(pipelines) = self.get_pipelines(origin).filter(|_| self.can_forward(host, request)) else {
+            return false;
+        };
+        if self.is_replica_read(&request.header) {
+            // After `MOVED`, the library would choose a replica again.
+            return true;
+        }
+        if pipelines.has_rejection(slot) {
+            return false;
+        }
+        // The exit would close the connection, after which a library also repeats its requests, or reports errors.
+        if self
+            .forwarding
+            .stopping_since
+            .is_some_and(|time| self.now - time >= self.settings.shutdown_linger / 2)
+        {
+            return position.continues_pipeline;
+        }
+        let load = self.forwarding.sessions.find_slot_load(origin.connection, slot);
+        let is_observed =
+            pipelines.get_forwarded_count(self.forwarding.demotion_count) >= OBSERVED_REQUEST_COUNT;
+        position.follows_write
+            || load.is_some_and(|load| load.has_write || position.is_write)
+            || pipelines.concurrent_slots.contains(&slot)
+            || (pipelines.has_overlapped && !is_observed)
+    }
+
+    /// Returns whether the primary would execute `request` as if it had received it, and is probably reachable.
+    fn can_forward(&self, host: &mut dyn Host, request: &Request<'_>) -> bool {
+        let RequestHeader { origin, operation, partition, .. } = request.header;
+        let epoch = self.replicator.get_map().partitions[partition].epoch;
+        let is_plain_request = match operation {
+            // Only the server that holds the connection can see a blocked client leave.
+            Operation::Command => !request.can_block(),
+            _ => matches!(operation, Operation::Transaction(_)) && request.watches.is_empty(),
+        };
+        is_plain_request
+            && origin.destination != Destination::Task
+            && origin.watch_role == WatchRole::None
+            && self.replicator.get_feature_version() >= FeatureVersion::V1
+            && !self.topology.is_health_outdated(self.now)
+            && self.forwarding.failed_epochs.get(&partition) != Some(&epoch)
+            && !self.is_draining()
+            && !self.is_late(host, origin)
+            // The client may have given up, and only the primary could tell whether the write would undo a later one.
+            && !(request.is_write() && host.has_received_input_end(origin.connection))
+    }
+
+    /// Returns whether the client has sent the read of `header` to this server as to one of the replicas in the slot map.
+    fn is_replica_read(&self, header: &RequestHeader) -> bool {
+        let mut members = self.replicator.get_map().partitions[header.partition].iter_full_members();
+        header.origin.read_mode == ReadMode::Spread
+            && members.any(|member| member == self.replicator.get_member())
+    }
+
+    #[inline]
+    fn get_pipelines(&self, origin: Origin) -> Option<&Pipelines> {
+        Some(&self.clients.get_connection(origin.connection)?.pipelines)
+    }
+
+    /// Returns whether a retryable error for the request of `origin` could make its library repeat an applied write.
+    pub(crate) fn follows_applied_write(&self, origin: Origin) -> bool {
+        (self.get_pipelines(origin).zip(origin.pipeline_position))
+            .is_some_and(|(pipelines, position)| pipelines.follows_applied_write(position))
+    }
+
+    /// Records that the request of `origin` has got an error, after which its library repeats it if `is_repeated`.
+    /// The later requests of its slot are not forwarded.
+    pub(crate) fn record_rejection(&mut self, origin: Origin, is_repeated: bool) {
+        if let Some(position) = origin.pipeline_position
+            && let Some(connection) = self.clients.modify_connection(origin.connection)
+        {
+            connection.pipelines.record_rejection(position, is_repeated);
+        }
+    }
+}

@@ -1,0 +1,36 @@
+//! The form in which a transaction without watches is forwarded. It names the connection of its client, because the primary
+//! decides whether it may have lost a `WATCH`. See [`crate::compat::lost_watches`].
+
+use rushkv_commands::{SessionAction, SessionAnnotation};
+use rushkv_resp::{Protocol, ReplyFramer, ReplyWriter, encode_request, parse_integer};
+
+use crate::Server;
+use crate::executor::request::Request;
+
+impl Server {
+    /// Returns the step of a batch that runs the transaction `request`.
+    pub(super) fn encode_transaction_step(&self, Request { header, frames, .. }: &Request<'_>) -> Vec<u8> {
+        let id = header.origin.connection;
+        let connection = self.clients.get_connection(id).expect("a request has a connection");
+        let action = SessionAction::Execute(self.now - connection.description.connected_at);
+        let mut step = Vec::new();
+        encode_request(&mut step, &["MULTI"]);
+        SessionAnnotation { session_id: self.lost_watches.get_session_id(id), action }
+            .encode_command(&mut step);
+        step.extend_from_slice(frames);
+        encode_request(&mut step, &["EXEC"]);
+        step
+    }
+}
+
+/// Returns the `reply` to such a step without the element of the annotation, or `None` if it is an error.
+pub(super) fn remove_annotation_reply(reply: &[u8]) -> Option<Vec<u8>> {
+    let (line, elements) = reply.split_at(reply.iter().position(|&byte| byte == b'\n')? + 1);
+    let element_count =
+        usize::try_from(parse_integer(line.strip_prefix(b"*")?.trim_ascii_end())? - 1).ok()?;
+    let elements = &elements[ReplyFramer::default().find_reply_length(elements).ok()??..];
+    let mut result = Vec::with_capacity(line.len() + elements.len());
+    ReplyWriter::new(&mut result, Protocol::Resp2).write_array_header(element_count);
+    result.extend_from_slice(elements);
+    Some(result)
+}

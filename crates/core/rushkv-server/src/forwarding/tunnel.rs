@@ -1,0 +1,224 @@
+//! Byte streams over frames, with which one server is a native client of another.
+//!
+//! The server end is an ordinary connection with the identity of the user whose requests it carries, so permissions, memory
+//! limits and backpressure apply as to any client. A stream retransmits nothing. A lost or reordered frame closes it, and the
+//! native client then connects again and repeats its calls.
+
+use std::collections::BTreeMap;
+
+use rushkv_types::driver::{ConnectionId, Host};
+use rushkv_types::{Duration, Instant};
+use serde::{Deserialize, Serialize};
+
+use super::{Message, Peer};
+use crate::Server;
+use crate::frontend::connection::Identity;
+
+/// The most bytes in flight in each direction. They share a lane with probes, which must not wait behind them for long.
+const WINDOW_BYTES: u64 = 256 << 10;
+/// The server end closes after this time without a frame, because the close of the client end may have been lost.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
+/// The bit that separates the connection ids of tunnels from those of the driver.
+const TUNNEL_ID_FLAG: ConnectionId = 1 << 62;
+
+/// A random number.
+pub(super) type TunnelId = u64;
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) enum TunnelEnd {
+    Client,
+    Server,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) enum TunnelMessage<'a> {
+    /// `user` is absent if the sender has no users.
+    Open {
+        user: Option<&'a str>,
+    },
+    /// `bytes` start at `offset` in their stream. The sender has consumed `consumed_bytes` of the opposite stream.
+    Data {
+        offset: u64,
+        consumed_bytes: u64,
+        bytes: &'a [u8],
+    },
+    Close,
+}
+
+/// Returns whether `id` is that of the server end of a tunnel.
+#[inline]
+pub(super) fn is_tunnel(id: ConnectionId) -> bool {
+    id / TUNNEL_ID_FLAG == 1
+}
+
+/// One end of a tunnel.
+pub(crate) struct Tunnel {
+    pub(super) id: TunnelId,
+    pub(super) peer: Peer,
+    remote_end: TunnelEnd,
+    sent_bytes: u64,
+    /// The part of `sent_bytes` that the other end has consumed.
+    acknowledged_bytes: u64,
+    received_bytes: u64,
+    /// The part of `received_bytes` that has been reported as consumed.
+    reported_bytes: u64,
+    is_paused: bool,
+}
+
+impl Tunnel {
+    pub(super) fn new(id: TunnelId, peer: Peer, remote_end: TunnelEnd) -> Self {
+        let (sent_bytes, acknowledged_bytes, received_bytes, reported_bytes, is_paused) = Default::default();
+        Self {
+            id,
+            peer,
+            remote_end,
+            sent_bytes,
+            acknowledged_bytes,
+            received_bytes,
+            reported_bytes,
+            is_paused,
+        }
+    }
+
+    pub(super) fn send_message(&self, host: &mut dyn Host, message: TunnelMessage<'_>) {
+        self.peer.send_message(host, &Message::Tunnel { id: self.id, receiver: self.remote_end, message });
+    }
+
+    /// Sends the prefix of `bytes` that fits into the window, and returns its length.
+    pub(crate) fn write_bytes(&mut self, host: &mut dyn Host, bytes: &[u8]) -> usize {
+        let length = bytes.len().min((self.acknowledged_bytes + WINDOW_BYTES - self.sent_bytes) as usize);
+        if length > 0 {
+            self.send_data(host, &bytes[..length]);
+        }
+        length
+    }
+
+    fn send_data(&mut self, host: &mut dyn Host, bytes: &[u8]) {
+        if !self.is_paused {
+            self.reported_bytes = self.received_bytes;
+        }
+        let (offset, consumed_bytes) = (self.sent_bytes, self.reported_bytes);
+        self.send_message(host, TunnelMessage::Data { offset, consumed_bytes, bytes });
+        self.sent_bytes += bytes.len() as u64;
+    }
+
+    /// Stops or resumes the acknowledgements. At most one window arrives during a pause.
+    pub(crate) fn set_paused(&mut self, host: &mut dyn Host, is_paused: bool) {
+        self.is_paused = is_paused;
+        self.acknowledge_input(host);
+    }
+
+    fn acknowledge_input(&mut self, host: &mut dyn Host) {
+        if !self.is_paused && self.received_bytes - self.reported_bytes >= WINDOW_BYTES / 4 {
+            self.send_data(host, &[]);
+        }
+    }
+
+    pub(crate) fn close_tunnel(&self, host: &mut dyn Host) {
+        self.send_message(host, TunnelMessage::Close);
+    }
+
+    /// Returns the new bytes in `message`, or `None` if the tunnel is closed or has lost a frame.
+    pub(super) fn receive_message<'a>(
+        &mut self,
+        host: &mut dyn Host,
+        message: TunnelMessage<'a>,
+    ) -> Option<&'a [u8]> {
+        let (offset, consumed_bytes, bytes) = match message {
+            TunnelMessage::Data { offset, consumed_bytes, bytes } => (offset, consumed_bytes, bytes),
+            TunnelMessage::Open { .. } => return Some(&[]),
+            TunnelMessage::Close => return None,
+        };
+        if offset > self.received_bytes || consumed_bytes > self.sent_bytes {
+            host.count_event("server_tunnel_frame_lost");
+            return None;
+        }
+        self.acknowledged_bytes = self.acknowledged_bytes.max(consumed_bytes);
+        if offset < self.received_bytes {
+            return Some(&[]);
+        }
+        self.received_bytes += bytes.len() as u64;
+        self.acknowledge_input(host);
+        Some(bytes)
+    }
+}
+
+/// The server ends of tunnels, which their connections own.
+#[derive(Default)]
+pub(super) struct AcceptedTunnels {
+    /// The connection of each tunnel, and the time of its latest frame.
+    connections: BTreeMap<TunnelId, (ConnectionId, Instant)>,
+    accepted_count: u64,
+    next_check_at: Instant,
+}
+
+impl Server {
+    /// Processes a `message` from the client end of the tunnel `id`, which is at the peer address `sender`.
+    pub(super) fn handle_tunnel_input(
+        &mut self,
+        host: &mut dyn Host,
+        sender: &str,
+        id: TunnelId,
+        message: TunnelMessage<'_>,
+    ) {
+        let Some((connection_id, last_frame_at)) = self.forwarding.accepted_tunnels.connections.get_mut(&id)
+        else {
+            let tunnel = Tunnel::new(id, self.create_peer(sender), TunnelEnd::Client);
+            return match message {
+                TunnelMessage::Open { user } => self.accept_tunnel(host, tunnel, user),
+                TunnelMessage::Data { .. } => tunnel.close_tunnel(host),
+                TunnelMessage::Close => {}
+            };
+        };
+        let connection_id = *connection_id;
+        let Some(connection) = self.clients.modify_connection(connection_id) else {
+            // The earlier close may have been lost.
+            self.forwarding.accepted_tunnels.connections.remove(&id);
+            return self.handle_tunnel_input(host, sender, id, message);
+        };
+        *last_frame_at = self.now;
+        let tunnel = connection.tunnel.as_mut().expect("the connection has the id of a tunnel");
+        let Some(bytes) = tunnel.receive_message(host, message) else {
+            return self.clients.close_connection(host, connection_id);
+        };
+        // The next flush finds out whether the window has opened.
+        connection.is_write_blocked = false;
+        if !bytes.is_empty() {
+            self.receive_client_data(host, connection_id, bytes);
+        }
+    }
+
+    fn accept_tunnel(&mut self, host: &mut dyn Host, tunnel: Tunnel, user: Option<&str>) {
+        if self.clients.get_connection_count() >= self.settings.max_connections {
+            return tunnel.close_tunnel(host);
+        }
+        // A duplicated frame can open a tunnel again, and must not get the replies of its former connection.
+        let AcceptedTunnels { connections, accepted_count, .. } = &mut self.forwarding.accepted_tunnels;
+        let id = TUNNEL_ID_FLAG | *accepted_count;
+        *accepted_count += 1;
+        connections.insert(tunnel.id, (id, self.now));
+        self.accept_connection(host, id, &tunnel.peer.address);
+        let Some(connection) = self.clients.modify_connection(id) else { return tunnel.close_tunnel(host) };
+        connection.tunnel = Some(Box::new(tunnel));
+        // The other server has verified the password. A user that this server lacks stays unauthenticated.
+        if let Some(index) = self.settings.users.iter().position(|each| Some(&*each.name) == user) {
+            self.clients.set_identity(id, Identity::User(index), self.now);
+        }
+    }
+
+    /// Closes the idle tunnels if a check is due, and returns the time of the next one.
+    #[inline]
+    pub(super) fn expire_tunnels(&mut self, host: &mut dyn Host) -> Instant {
+        let AcceptedTunnels { connections, next_check_at, .. } = &mut self.forwarding.accepted_tunnels;
+        if connections.is_empty() {
+            return Instant::NEVER;
+        }
+        if self.now >= *next_check_at {
+            *next_check_at = self.now + IDLE_TIMEOUT;
+            for (_, (id, _)) in connections.extract_if(.., |_, (_, time)| self.now - *time >= IDLE_TIMEOUT) {
+                self.clients.close_connection(host, id);
+            }
+        }
+        *next_check_at
+    }
+}

@@ -1,0 +1,439 @@
+//! Requests of stock clients at a server that is not their primary. All keys are in the one partition, and `{a}` and `{b}` in two slots.
+
+use rushkv_sim::driver::{Endpoint, LinkEffect, MILLISECOND};
+use rushkv_sim::plan::{FaultKind, PausePositions, Plan};
+use rushkv_types::driver::ConnectionId;
+
+use crate::harness::{CRASH, MANAGERS, Script, run_adjusted_script, run_script, use_long_lease};
+
+fn add_server(plan: &mut Plan) {
+    plan.topology.server_count = 4;
+}
+
+/// Sends the inline commands in `lines` together, and returns their replies.
+fn execute_pipeline(script: &mut Script, session: ConnectionId, lines: &str) -> Vec<String> {
+    script.send_lines(session, lines);
+    lines.lines().map(|_| script.read_session_text(session)).collect()
+}
+
+/// Returns the milliseconds until the reply to `command`.
+fn time_request(script: &mut Script, session: ConnectionId, command: &str) -> u64 {
+    let start_time = script.simulation.world.now;
+    script.execute_in_session(session, command);
+    (script.simulation.world.now - start_time) / MILLISECOND
+}
+
+/// Drains the primary for `duration_ms`, and waits until it has no replica, so that only forwarding uses its links. Returns it.
+fn drain_primary(script: &mut Script, duration_ms: u64) -> Endpoint {
+    let primary = script.get_primary();
+    script.inject_fault(&[primary], FaultKind::Drain, duration_ms);
+    script.wait_until(|script| script.get_primary() != primary && !script.list_members().contains(&primary));
+    script.run_for(20);
+    primary
+}
+
+/// Returns a drained former primary, and a session at it whose latest request has set `{a}` to 2 through the new primary.
+fn start_forwarding(script: &mut Script) -> (Endpoint, ConnectionId) {
+    let session = script.open_session(script.get_primary());
+    assert_eq!(script.execute_in_session(session, "INCR {a}"), "1");
+    let former_primary = drain_primary(script, 30_000);
+    assert_eq!(script.execute_in_session(session, "INCR {a}"), "2");
+    (former_primary, session)
+}
+
+#[test]
+fn run_with_an_applied_write_gets_no_redirect_after_any_gap() {
+    run_adjusted_script(add_server, |script| {
+        let (_, session) = start_forwarding(script);
+        // The tunnel has been closed by then.
+        script.run_for(15_000);
+        assert_eq!(script.execute_in_session(session, "GET {a}"), "2");
+        assert_eq!(script.execute_in_session(session, "INCR {a}"), "3");
+        assert_eq!(script.execute_command("GET {s}:absent"), "null");
+    });
+}
+
+#[test]
+fn sequential_client_is_redirected_in_its_next_run_and_stays_so() {
+    run_adjusted_script(add_server, |script| {
+        let (_, session) = start_forwarding(script);
+        assert_eq!(script.execute_in_session(session, "GET {b}"), "MOVED");
+        assert_eq!(execute_pipeline(script, session, "INCR {b}\nINCR {b}\nGET {b}"), ["MOVED"; 3]);
+    });
+}
+
+#[test]
+fn pipelining_client_is_redirected_only_in_slots_without_concurrent_writes() {
+    run_adjusted_script(add_server, |script| {
+        let (_, session) = start_forwarding(script);
+        let mut round_count = 0;
+        for round in 0..200 {
+            let replies =
+                execute_pipeline(script, session, &format!("INCR {{a}}\nINCR {{a}}\nEXISTS k{round}"));
+            assert_eq!(replies[..2], [(2 * round + 3).to_string(), (2 * round + 4).to_string()]);
+            round_count += usize::from(replies[2] != "MOVED");
+        }
+        assert_eq!(round_count, 42, "128 requests are forwarded first");
+    });
+}
+
+#[test]
+fn pipeline_at_any_server_is_applied_in_order() {
+    let mut script = Script::start_cluster(1, |plan| plan.topology.server_count = 5);
+    let first_primary = drain_primary(&mut script, 30_000);
+    let second_primary = drain_primary(&mut script, 30_000);
+    for server in [first_primary, second_primary, script.get_members()[1]] {
+        let session = script.open_library_session(server, "GlidePy");
+        let replies = execute_pipeline(&mut script, session, "DEL {a}\nINCR {a}\nGET {a}\nINCR {a}");
+        assert_eq!(replies[1..], ["1", "1", "2"]);
+    }
+}
+
+#[test]
+fn pipelines_with_pauses_are_applied_once_through_drains_and_unreliable_frames() {
+    let effects =
+        [LinkEffect::LosePercent(5), LinkEffect::DuplicatePercent(30), LinkEffect::ReorderPercent(3)];
+    for effect in effects {
+        let adjust_plan = |plan: &mut Plan| {
+            (plan.topology.server_count, plan.load.library_pauses) = (4, Some(PausePositions::Anywhere));
+        };
+        run_adjusted_script(adjust_plan, |script| {
+            script.set_load_enabled(true);
+            for _ in 0..4 {
+                let former_primary = drain_primary(script, 2_500);
+                let members = script.list_members();
+                script.impair_link(&[former_primary], &members, effect, 700);
+                script.impair_link(&members, &[former_primary], effect, 700);
+                script.run_for(3_000);
+            }
+            assert!(script.count_probe("server_request_forwarded") > 100);
+            assert!(script.count_probe("sim_library_pipeline_repeated") > 0);
+            assert_eq!(script.count_probe("sim_library_pipeline_failed"), 0);
+        });
+    }
+}
+
+#[test]
+fn direct_request_waits_for_the_requests_that_the_former_primary_has_received() {
+    for has_forwarded_before in [false, true] {
+        run_adjusted_script(add_server, |script| {
+            let session = script.open_session(script.get_primary());
+            script.execute_in_session(session, "SET {a} 0");
+            let former_primary = drain_primary(script, 3_000);
+            let direct_session = script.open_session(script.get_primary());
+            if has_forwarded_before {
+                assert_eq!(script.execute_in_session(direct_session, "GET {a}"), "0");
+                script.execute_in_session(session, "SET {a} 0");
+            }
+            script.impair_link(&[former_primary], &[script.get_primary()], LinkEffect::Hold, 100);
+            script.send_lines(session, "INCR {a}");
+            script.run_for(2);
+            assert_eq!(script.execute_in_session(direct_session, "INCR {a}"), "2");
+            assert_eq!(script.read_session_text(session), "1");
+        });
+    }
+}
+
+#[test]
+fn barrier_costs_a_connection_one_flush_per_slot_and_ends_with_the_forwarding() {
+    run_adjusted_script(add_server, |script| {
+        let (_, forwarded_session) = start_forwarding(script);
+        let session = script.open_session(script.get_primary());
+        let count_flushes = |script: &mut Script, key: &str| {
+            let initial_count = script.count_probe("server_barrier_flush");
+            script.execute_in_session(session, &format!("INCR {{{key}}}"));
+            script.count_probe("server_barrier_flush") - initial_count
+        };
+        assert_eq!(["a", "a", "b", "b"].map(|key| count_flushes(script, key)), [1, 0, 1, 0]);
+        script.run_for(10_000);
+        assert_eq!(["a", "c"].map(|key| count_flushes(script, key)), [0, 0]);
+        script.execute_in_session(forwarded_session, "INCR {a}");
+        assert_eq!(["a", "a", "d"].map(|key| count_flushes(script, key)), [1, 0, 0]);
+    });
+}
+
+#[test]
+fn silent_former_primary_delays_one_direct_request() {
+    run_adjusted_script(add_server, |script| {
+        let (former_primary, _) = start_forwarding(script);
+        let session = script.open_session(script.get_primary());
+        script.inject_fault(&[former_primary], FaultKind::Freeze, 2_000);
+        for (key, expected_range_ms) in [("a", 250..300), ("b", 0..50)] {
+            let elapsed_ms = time_request(script, session, &format!("INCR {{{key}}}"));
+            assert!(expected_range_ms.contains(&elapsed_ms), "{key} took {elapsed_ms} ms");
+        }
+    });
+}
+
+#[test]
+fn server_that_becomes_the_primary_executes_a_pipeline_behind_its_forwarded_start() {
+    run_script(|script| {
+        let [primary, backups @ ..] = script.get_members();
+        let sessions = backups.map(|backup| script.open_session(backup));
+        script.inject_fault(&[primary], FaultKind::Freeze, 3_000);
+        script.run_for(1);
+        let mut values = [Vec::new(), Vec::new()];
+        for _ in 0..400 {
+            script.send_lines(sessions[0], "INCR {a}\nINCR {a}");
+            script.send_lines(sessions[1], "INCR {b}\nINCR {b}");
+            script.run_for(1);
+        }
+        for (values, session) in values.iter_mut().zip(sessions) {
+            values.extend((0..800).map(|_| script.read_session_text(session)));
+        }
+        let expected: Vec<_> = (1..=800).map(|value| value.to_string()).collect();
+        assert!(values == [expected.clone(), expected], "{values:?}");
+        assert!(script.count_probe("server_request_forwarded") > 0);
+        let session = script.open_session(script.get_primary());
+        for key in ["a", "b"] {
+            assert!(
+                time_request(script, session, &format!("GET {{{key}}}")) < 50,
+                "the barrier has timed out"
+            );
+        }
+    });
+}
+
+#[test]
+fn new_primary_refuses_the_rest_of_a_redirected_burst() {
+    for first_command in ["INCR {a}", "GET {a}"] {
+        run_script(|script| {
+            let [primary, backups @ ..] = script.get_members();
+            let sessions = backups.map(|backup| script.open_session(backup));
+            for session in sessions {
+                assert_eq!(script.execute_in_session(session, "GET {a}"), "MOVED");
+                // The second request stays incomplete until the failover.
+                script
+                    .simulation
+                    .world
+                    .write_to_server(session, format!("{first_command}\nINCR ").as_bytes());
+                assert_eq!(script.read_session_text(session), "MOVED");
+            }
+            script.inject_fault(&[primary], CRASH, 5_000);
+            script.run_for(3_000);
+            let session = sessions[usize::from(script.get_primary() == backups[1])];
+            assert_eq!(execute_pipeline(script, session, "{a}\nGET {a}\nINCR {a}"), ["TRYAGAIN"; 3]);
+            assert_eq!(execute_pipeline(script, session, "INCR {a}\nINCR {a}"), ["1", "2"]);
+        });
+    }
+}
+
+#[test]
+#[should_panic(expected = "the rest of the pipeline got 1")]
+fn known_issue_new_primary_executes_the_rest_of_a_pipeline_that_paused_between_requests() {
+    let mut script = Script::start_cluster(1, |_| {});
+    let [primary, backups @ ..] = script.get_members();
+    let sessions = backups.map(|backup| script.open_session(backup));
+    assert_eq!(sessions.map(|session| script.execute_in_session(session, "INCR {a}")), ["MOVED"; 2]);
+    script.inject_fault(&[primary], CRASH, 5_000);
+    script.run_for(1_000);
+    let reply =
+        script.execute_in_session(sessions[usize::from(script.get_primary() == backups[1])], "INCR {a}");
+    assert!(reply == "TRYAGAIN", "the rest of the pipeline got {reply}");
+}
+
+#[test]
+fn primary_refuses_the_rest_of_a_burst_after_a_retryable_error() {
+    let mut script = Script::start_cluster(1, |_| {});
+    let [primary, backups @ ..] = script.get_members();
+    let session = script.open_session(primary);
+    let machines: Vec<_> = MANAGERS.into_iter().chain(backups).collect();
+    script.inject_fault(&machines, FaultKind::Freeze, 6_000);
+    script.run_for(100);
+    script.simulation.world.write_to_server(session, b"GET {a}\nGET ");
+    script.run_for(9_000);
+    assert_eq!(script.read_session_text(session), "TRYAGAIN");
+    assert_eq!(execute_pipeline(&mut script, session, "{a}\nINCR {a}"), ["null", "TRYAGAIN"]);
+    assert_eq!(script.execute_in_session(session, "INCR {a}"), "1");
+}
+
+#[test]
+fn blocking_command_behind_an_applied_write_of_its_burst_gets_no_redirect() {
+    run_adjusted_script(add_server, |script| {
+        let session = script.open_session(script.get_primary());
+        script.send_lines(session, "SET {a} 1\nBLPOP {a}:absent 0\nGET {a}");
+        assert_eq!(script.read_session_text(session), "OK");
+        drain_primary(script, 3_000);
+        assert_eq!([(); 2].map(|()| script.read_session_text(session)), ["TIMEDOUT"; 2]);
+        assert_eq!(execute_pipeline(script, session, "SET {a} 2\nBLPOP {a}:absent 0"), ["MOVED"; 2]);
+    });
+}
+
+#[test]
+#[should_panic(expected = "the blocking command got MOVED")]
+fn known_issue_blocking_command_is_redirected_after_a_pause_behind_an_applied_write() {
+    let mut script = Script::start_cluster(1, add_server);
+    let (_, session) = start_forwarding(&mut script);
+    let reply = script.execute_in_session(session, "BLPOP {a}:absent 0.1");
+    assert!(reply != "MOVED", "the blocking command got {reply}");
+}
+
+#[test]
+fn request_that_precedes_a_logged_write_of_its_pipeline_gets_no_retryable_error() {
+    for (outage_ms, expected) in
+        [(1_000, ["1", "0", "1", "2"]), (12_000, ["UNCERTAIN", "TIMEDOUT", "TIMEDOUT", "UNCERTAIN"])]
+    {
+        run_adjusted_script(use_long_lease, |script| {
+            let [primary, backups @ ..] = script.get_members();
+            let session = script.open_session(primary);
+            assert_eq!(script.execute_in_session(session, "LLEN {p}"), "0");
+            // The backups log both writes, and one of them commits these as the next primary.
+            let senders: Vec<_> = script.simulation.cluster.get_managers().chain(backups).collect();
+            script.impair_link(&senders, &[primary], LinkEffect::Drop, outage_ms);
+            script.send_lines(session, "LPUSH {p} a\nLREM {p} 0 b\nLLEN {p}\nLPUSH {p} b");
+            script.run_for(5);
+            script.impair_link(&[primary], &senders, LinkEffect::Drop, outage_ms);
+            script.run_for(outage_ms);
+            assert_eq!([(); 4].map(|()| script.read_session_text(session)), expected);
+        });
+    }
+}
+
+#[test]
+fn held_read_gets_no_retryable_error_if_a_write_waits_behind_it() {
+    for (next_command, expected_code) in [("GET {p}", "TRYAGAIN"), ("DEL {p}", "TIMEDOUT")] {
+        let mut script = Script::start_cluster(1, |_| {});
+        let [primary, backups @ ..] = script.get_members();
+        let session = script.open_session(primary);
+        let machines: Vec<_> = script.simulation.cluster.get_managers().chain(backups).collect();
+        script.inject_fault(&machines, FaultKind::Freeze, 6_000);
+        script.run_for(100);
+        script.send_lines(session, &format!("GET {{p}}\n{next_command}"));
+        script.run_for(4_500);
+        assert_eq!(script.read_session_text(session), expected_code);
+    }
+}
+
+#[test]
+fn client_is_redirected_after_the_primary_has_been_unreachable_for_its_server() {
+    run_adjusted_script(add_server, |script| {
+        let (former_primary, session) = start_forwarding(script);
+        script.cut_link(&[former_primary], &[script.get_primary()], 5_000);
+        assert_eq!(execute_pipeline(script, session, "INCR {a}\nGET {a}"), ["UNCERTAIN", "TIMEDOUT"]);
+        assert_eq!(script.execute_in_session(session, "INCR {a}"), "MOVED");
+    });
+}
+
+#[test]
+fn forwarded_write_of_a_closed_connection_is_applied_only_if_it_is_not_late() {
+    for (cut_ms, expected) in [(300, "3"), (1_200, "2")] {
+        run_adjusted_script(add_server, |script| {
+            let (former_primary, session) = start_forwarding(script);
+            script.cut_link(&[former_primary], &[script.get_primary()], cut_ms);
+            script.send_lines(session, "INCR {a}");
+            script.wait_for_probe("server_request_forwarded");
+            script.simulation.world.close_client_end(session);
+            script.run_for(3_000);
+            let direct_session = script.open_session(script.get_primary());
+            assert_eq!(script.execute_in_session(direct_session, "GET {a}"), expected, "{cut_ms} ms");
+        });
+    }
+}
+
+#[test]
+fn forwarded_replies_for_a_client_that_does_not_read_take_bounded_memory() {
+    const VALUE_BYTES: usize = 2 << 20;
+    let mut script = Script::start_cluster(1, add_server);
+    let (former_primary, session) = start_forwarding(&mut script);
+    let mut request = Vec::new();
+    rushkv_resp::encode_request(&mut request, &["SET", "{a}", &"v".repeat(VALUE_BYTES)]);
+    script.simulation.world.write_to_server(session, &request);
+    assert_eq!(script.read_session_text(session), "OK");
+    script.impair_link(&[former_primary], &[script.simulation.operator.endpoint], LinkEffect::Hold, 3_000);
+    script.send_lines(session, &["GET {a}"; 20].join("\n"));
+    script.assert_throughout(2_900, |script| {
+        let server = script.simulation.cluster.get_server(former_primary).expect("the server is running");
+        server.get_statistics().client_buffer_bytes < 4 * VALUE_BYTES
+    });
+    assert!((0..20).all(|_| script.read_session_text(session).len() == VALUE_BYTES));
+}
+
+#[test]
+fn transaction_is_forwarded_within_its_pipeline() {
+    run_adjusted_script(add_server, |script| {
+        let (_, session) = start_forwarding(script);
+        let replies = execute_pipeline(script, session, "INCR {a}\nMULTI\nINCR {a}\nINCR {a}\nEXEC\nGET {a}");
+        assert_eq!(replies, ["3", "OK", "QUEUED", "QUEUED", "[4,5]", "5"]);
+    });
+}
+
+#[test]
+fn forwarded_transaction_that_has_lost_its_watch_is_refused() {
+    run_adjusted_script(add_server, |script| {
+        let former_primary = drain_primary(script, 3_000);
+        let [watcher, writer] = [(); 2].map(|()| script.open_session(script.get_primary()));
+        assert_eq!(script.execute_in_session(watcher, "WATCH {a}"), "OK");
+        script.execute_in_session(writer, "SET {a} 1");
+        script.simulation.world.close_client_end(watcher);
+        let session = script.open_session(former_primary);
+        let replies = execute_pipeline(script, session, "MULTI\nSET {a} 2\nEXEC\nGET {a}");
+        assert_eq!(replies[2..], ["UNCERTAIN", "1"]);
+    });
+}
+
+#[test]
+fn forwarded_reply_has_the_protocol_of_its_connection() {
+    let mut script = Script::start_cluster(1, add_server);
+    let (_, session) = start_forwarding(&mut script);
+    script.send_lines(session, "HELLO 3");
+    script.read_session_reply(session);
+    script.send_lines(session, "GET {a}:absent");
+    script.run_for(50);
+    assert_eq!(script.simulation.operator.sessions[&session].0, b"_\r\n");
+}
+
+#[test]
+fn replica_read_sees_the_forwarded_write_of_its_pipeline_and_reaches_the_primary_if_necessary() {
+    run_script(|script| {
+        let session = script.open_session(script.get_members()[1]);
+        assert_eq!(execute_pipeline(script, session, "READONLY\nSET {a} 1\nEXISTS {a}"), ["OK", "OK", "1"]);
+        let session = script.open_session(script.get_members()[1]);
+        script.execute_in_session(session, "READONLY");
+        assert_eq!(script.execute_in_session(session, "EVAL_RO return(7) 1 {a}"), "7");
+    });
+}
+
+/// Stops the primary, and returns a session whose latest request it has forwarded, in the second half of its remaining time.
+fn forward_during_stop(script: &mut Script) -> ConnectionId {
+    let primary = script.get_primary();
+    let session = script.open_session(primary);
+    assert_eq!(script.execute_in_session(session, "INCR {a}"), "1");
+    script.inject_fault(&[primary], FaultKind::Shutdown, 3_000);
+    script.wait_until(|script| script.get_primary() != primary);
+    assert_eq!(script.execute_in_session(session, "GET {a}"), "1");
+    script.simulation.world.write_to_server(session, b"INCR {a}\nINCR ");
+    assert_eq!(script.read_session_text(session), "2");
+    script.run_for(300);
+    assert_eq!(script.execute_in_session(session, "{a}"), "3");
+    session
+}
+
+#[test]
+fn stopping_server_finishes_a_pipeline_that_arrives_in_parts_and_redirects_the_next() {
+    run_script(|script| {
+        let session = forward_during_stop(script);
+        assert_eq!(execute_pipeline(script, session, "INCR {a}\nINCR {a}"), ["4", "5"]);
+        assert_eq!(execute_pipeline(script, session, "INCR {a}\nINCR {a}"), ["MOVED"; 2]);
+    });
+}
+
+#[test]
+#[should_panic(expected = "the last request of the pipeline got MOVED")]
+fn known_issue_stopping_server_redirects_a_pipeline_that_pauses_between_requests() {
+    let mut script = Script::start_cluster(1, |_| {});
+    let session = forward_during_stop(&mut script);
+    let reply = script.execute_in_session(session, "INCR {a}");
+    assert!(reply == "4", "the last request of the pipeline got {reply}");
+}
+
+#[test]
+fn server_refuses_the_rest_of_a_partly_applied_burst_before_the_upgrade_is_finalized() {
+    let mut script =
+        Script::start_cluster(1, |plan| (plan.topology.server_count, plan.has_upgrade) = (4, true));
+    let session = script.open_session(script.get_primary());
+    script.simulation.world.write_to_server(session, b"INCR {a}\nINCR ");
+    assert_eq!(script.read_session_text(session), "1");
+    drain_primary(&mut script, 3_000);
+    assert_eq!(execute_pipeline(&mut script, session, "{a}\nGET {a}"), ["TIMEDOUT"; 2]);
+    assert_eq!(execute_pipeline(&mut script, session, "INCR {a}\nGET {a}"), ["MOVED"; 2]);
+}
