@@ -60,5 +60,6 @@ carry its monotonic clock, which shows a pause of all servers. The tighter check
 
 - Measured on real processes: with one `--host` and a step of an hour for 3 s, the key survives and the retry returns its first reply. 0.3.0 loses both.
 - Simulated, with a tolerance of 250 ms under every clock fault: 16,000 fresh seeds had no wrong expiry. The plans of N5-sim-1 to 3 pass 200 latency seeds each.
+- Simulated: neither had 2,000 plans that also keep one wall clock or another wrong or stopped throughout, with up to three suspensions.
 - The swarm catches `doubtful_key_is_returned` after 83 seeds, `scan_returns_doubtful_key` after 419 and `short_ttl_starts_in_doubt` after 625.
 - The swarm has one wrong wall clock at a time. Only scripts, unit tests and one process test make a majority wrong.
