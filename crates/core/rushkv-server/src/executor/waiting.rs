@@ -81,7 +81,7 @@ impl Wait {
             Self::LongQueue(_) => "has a queue of long requests",
             Self::Load(_) => "is waiting for the disk, for memory or for a long request",
             Self::Memory => "has a large reply, and the server is short of memory for it",
-            Self::Clocks => "cannot decide an expiry, because the wall clocks disagree or cannot be compared",
+            Self::Clocks => rushkv_resp::native::DOUBTFUL_EXPIRY_REASON,
             Self::Keys => "has too many blocked commands of this connection",
             Self::Output(_) | Self::Input(_) | Self::Watches | Self::Predecessor | Self::Precedence(_) => {
                 "was not reached before the timeout"
