@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ReplicaId, Version};
+use crate::{ReplicaId, Slot, Version};
 
 /// The reason why a storage operation failed.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -155,6 +155,11 @@ pub trait LostTables {
     /// Returns whether one of them may have held the latest value or deletion of `key`.
     fn may_hold_latest_value(&self, key: &[u8]) -> StorageResult<bool>;
 }
+
+/// Moves the remaining keys of each slot of the first replica that the lost tables may have held to the second, which has
+/// no keys. Returns those slots, and whether it has moved any key.
+pub type RemoveDamagedSlots =
+    fn(&dyn Engine, ReplicaId, ReplicaId, &dyn LostTables) -> StorageResult<(Vec<Range<Slot>>, bool)>;
 
 /// The length of the prefix that [`get_replica_prefix`] returns.
 pub const REPLICA_PREFIX_BYTES: usize = 9;

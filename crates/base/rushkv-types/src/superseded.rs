@@ -1,9 +1,12 @@
 //! Data that a server keeps although its partition has continued without it, and the recoveries that cause this.
 
+use std::collections::BTreeMap;
+use std::ops::Range;
+
 use serde::{Deserialize, Serialize};
 
 use crate::extension::Extension;
-use crate::{EntryId, Epoch, Member, PartitionId, ReplicaId, Version};
+use crate::{EntryId, Epoch, Member, PartitionId, ReplicaId, Slot, Version};
 
 /// Why a replica is no part of its partition's history.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -19,7 +22,7 @@ pub enum SupersessionReason {
     ForkedHistory,
     /// Its digest differs from those of the other members.
     DigestMismatch,
-    /// A missing or truncated table held a part of its keys.
+    /// A missing or truncated table held a part of its keys, so others may have outdated values.
     DamagedTable,
 }
 
@@ -52,6 +55,22 @@ pub struct SupersededReplicas(pub Vec<SupersededReplica>);
 
 impl Extension for SupersededReplicas {
     const TAG: &'static str = "superseded";
+}
+
+/// As an extension of a replica, the slots that a salvage has removed from it. They may extend beyond its partition.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct RemovedSlots(pub Vec<Range<Slot>>);
+
+impl Extension for RemovedSlots {
+    const TAG: &'static str = "removed-slots";
+}
+
+/// The extension of a heartbeat that describes the salvaged replicas among its positions.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct SalvagedReplicas(pub BTreeMap<PartitionId, RemovedSlots>);
+
+impl Extension for SalvagedReplicas {
+    const TAG: &'static str = "salvaged";
 }
 
 /// The end of the log from which the managers have recovered a partition, for a member that may have a longer one.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use rushkv_placement::Availability;
 use rushkv_types::control::{Heartbeat, LogDetails, LogSuffix, ReplicaPosition, StoreReport};
-use rushkv_types::superseded::{SupersededReplica, SupersededReplicas};
+use rushkv_types::superseded::{SalvagedReplicas, SupersededReplica, SupersededReplicas};
 use rushkv_types::{ClusterMap, Duration, EntryId, Instant, Member, PartitionId, StoreId};
 
 use crate::ManagerSettings;
@@ -59,6 +59,7 @@ struct StoreActivity {
     is_blocked: bool,
     report: Arc<StoreReport>,
     superseded: Arc<[SupersededReplica]>,
+    salvaged: Arc<SalvagedReplicas>,
     backup_read_rate: u32,
     has_clock_disagreement: bool,
     /// Sorted by partition.
@@ -97,6 +98,8 @@ pub struct StoreView {
     pub report: Arc<StoreReport>,
     /// The superseded replicas in the latest report.
     pub superseded: Arc<[SupersededReplica]>,
+    /// The positions whose replicas lack slots.
+    pub salvaged: Arc<SalvagedReplicas>,
     /// See [`Heartbeat::backup_read_rate`]. It is 0 unless the store is up.
     pub backup_read_rate: u32,
     /// See [`Heartbeat::has_clock_disagreement`]. It is false unless the store is up.
@@ -229,6 +232,9 @@ impl Liveness {
         activity.positions = positions.into();
         activity.log_details = Arc::new(heartbeat.log_details);
         activity.log_suffixes = Arc::new(heartbeat.log_suffixes.into_iter().collect());
+        if let Ok(salvaged) = heartbeat.extensions.get() {
+            activity.salvaged = Arc::new(salvaged.unwrap_or_default());
+        }
         activity.positions_revision = heartbeat.positions_revision;
         activity.unsynced_partitions = heartbeat.unsynced_partitions.into();
         if let Some(mut report) = heartbeat.report {
@@ -489,6 +495,7 @@ impl Liveness {
                     has_clock_disagreement: is_up && activity.has_clock_disagreement,
                     report,
                     superseded: activity.superseded.clone(),
+                    salvaged: activity.salvaged.clone(),
                     positions,
                     log_details: activity.log_details.clone(),
                     log_suffixes: activity.log_suffixes.clone(),

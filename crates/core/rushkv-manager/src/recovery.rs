@@ -10,9 +10,12 @@
 //! An invalid last batch may be a torn write or damage. If every witness has dropped one, a remaining member must answer.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use rushkv_types::control::ReplicaPosition;
-use rushkv_types::{Configuration, Duration, EntryId, Member, PartitionId, StoreId};
+use rushkv_types::{
+    Configuration, Duration, EntryId, Epoch, Member, PartitionId, Slot, StoreId, get_slot_range,
+};
 
 use crate::liveness::StoreView;
 use crate::state::{ForcedRecovery, Recovery};
@@ -153,7 +156,12 @@ pub fn plan_data_loss(view: &ClusterView, partitions: &[PartitionId]) -> Vec<For
                 (member, position, full_copy, get_recoverable_entry(position, full_copy))
             });
         let best = candidates.max_by_key(|&(member, position, full_copy, last_entry)| {
-            (last_entry, full_copy.is_none(), rank_position(view, configuration, member, position))
+            (
+                last_entry,
+                position.epoch != Epoch::NONE,
+                full_copy.is_none(),
+                rank_position(view, configuration, member, position),
+            )
         });
         let (primary, last_entry, full_copy) = match best {
             Some((member, _, full_copy, last_entry)) => (member, last_entry, full_copy),
@@ -178,7 +186,9 @@ pub fn find_full_copy(
     let full_copies = view.iter_positions(partition, find_position).filter(|(member, position)| {
         // A copy may have committed entries that an earlier forced recovery has abandoned.
         let suffixes = find_suffix(store).zip(find_suffix(member.store));
+        // A diverged copy reports no epoch.
         position.stored_entry.is_none()
+            && position.epoch != Epoch::NONE
             && position.last_entry >= base
             && position.last_entry.version >= base.version
             && suffixes.is_none_or(|(log, copy)| log.has_common_entry(copy))
@@ -191,11 +201,21 @@ fn get_recoverable_entry(position: &ReplicaPosition, full_copy: Option<StoreId>)
     if full_copy.is_some() { position.last_entry } else { position.get_last_usable_entry() }
 }
 
+/// Returns the slots of its partition that a salvage has removed from the replica that `recovery` uses.
+pub fn list_lost_slots(view: &ClusterView, recovery: &Recovery) -> Vec<Range<Slot>> {
+    let own_slots = get_slot_range(recovery.partition, view.state.map.get_partition_count());
+    let removed = view.stores[&recovery.primary.store].salvaged.0.get(&recovery.partition);
+    let ranges = removed.into_iter().flat_map(|removed| &removed.0);
+    let ranges = ranges.map(|slots| slots.start.max(own_slots.start)..slots.end.min(own_slots.end));
+    ranges.filter(|slots| !slots.is_empty()).collect()
+}
+
 /// Returns whether `recovery` uses a member's log that reaches the commit floor.
 fn may_be_complete(view: &ClusterView, recovery: &Recovery) -> bool {
     let mut members = view.state.map.partitions[recovery.partition].iter_members();
     members.any(|member| member.store == recovery.primary.store)
         && recovery.last_entry >= view.state.get_commit_floor(recovery.partition)
+        && list_lost_slots(view, recovery).is_empty()
 }
 
 /// Fails if `recovery` may need the data of a running server that reports its log only after an operator's restart.

@@ -42,11 +42,12 @@ pub use protocol::lease::MAX_LEASE;
 pub use replicator::Replicator;
 pub use settings::{CopyPacing, ReplicationSettings, Timeouts};
 pub use size_class::SizeClass;
+pub use storage::catalog_copy::remove_catalog_copy;
 pub use storage::entries::EntryRange;
 pub use storage::quarantine::{
     DAMAGED_MARKER, Quarantine, RELEASED_MARKER, SALVAGE_MARKER, check_store_marker, has_marker, mark_damage,
 };
 pub use storage::recovery::{RecoveredStore, read_store};
-pub use storage::salvage::discard_incomplete_replicas;
+pub use storage::salvage::{DataModel, salvage_replicas};
 pub use storage::superseded::SUPERSEDED_MARKER;
 pub use version_audit::{find_newer_message, find_newer_record};

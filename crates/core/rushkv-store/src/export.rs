@@ -29,6 +29,8 @@ pub struct ExportCursor {
     next_element: Vec<u8>,
     member_count: u64,
     key_count: u64,
+    /// Exports the valid members of an inconsistent collection, instead of failing.
+    pub tolerates_damage: bool,
 }
 
 impl ExportCursor {
@@ -42,6 +44,7 @@ impl ExportCursor {
             next_element: MEMBER_ELEMENTS.start.to_vec(),
             member_count: 0,
             key_count: 0,
+            tolerates_damage: false,
         }
     }
 
@@ -103,8 +106,12 @@ impl ExportCursor {
             let [start, end] =
                 [&self.next_element, MEMBER_ELEMENTS.end].map(|bound| [&prefix, bound].concat());
             let (elements, next_element) = self.read_page(engine, &start, &end, prefix.len())?;
-            export_members(output, name, header.object_type, &elements)
-                .map_err(|_| build_key_error(name, "has a malformed element"))?;
+            if !elements.is_empty()
+                && export_members(output, name, header.object_type, &elements).is_err()
+                && !self.tolerates_damage
+            {
+                return Err(build_key_error(name, "has a malformed element"));
+            }
             self.member_count += elements.len() as u64;
             if let Some(next_element) = next_element {
                 self.next_element = next_element;
@@ -112,7 +119,7 @@ impl ExportCursor {
             }
             self.next_element = MEMBER_ELEMENTS.start.to_vec();
             let member_count = std::mem::take(&mut self.member_count);
-            if member_count != header.member_count {
+            if member_count != header.member_count && !self.tolerates_damage {
                 return Err(build_key_error(
                     name,
                     &format!("has {member_count} members, expected {}", header.member_count),

@@ -211,6 +211,7 @@ fn format_recovery(
         last_version,
         last_epoch,
         known_committed_version,
+        lost_slots,
     } in partitions
     {
         let source = full_copy
@@ -225,6 +226,14 @@ fn format_recovery(
         match known_committed_version.count_since(*last_version) {
             0 => writeln!(text, ", if there were any")?,
             lost_count => writeln!(text, ", at least {lost_count}")?,
+        }
+        for slots in lost_slots {
+            writeln!(
+                text,
+                "partition {partition}: slots {} to {} were in a damaged table, and become empty",
+                slots.start,
+                slots.end - 1
+            )?;
         }
     }
     match (partitions.len(), is_applied) {

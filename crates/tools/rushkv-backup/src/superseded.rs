@@ -10,6 +10,7 @@ use rushkv_cli_support::output::write_output;
 use rushkv_manager::admin::SupersededStatus;
 use rushkv_resp::Reply;
 use rushkv_types::PartitionId;
+use rushkv_types::superseded::SupersessionReason;
 
 use super::BackupOptions;
 use super::create::{
@@ -184,6 +185,7 @@ fn format_replicas(verb: &str, replicas: &[SupersededStatus]) -> anyhow::Result<
     } in replicas
     {
         let contents = match log_start {
+            None if *reason == SupersessionReason::DamagedTable => "possibly outdated keys".to_owned(),
             None => "all data".to_owned(),
             Some(version) if *is_unconfirmed => format!("unconfirmed writes after version {version}"),
             Some(version) => format!("writes after version {version}"),

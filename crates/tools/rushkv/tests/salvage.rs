@@ -1,4 +1,4 @@
-//! A store that has lost a table keeps its complete replicas, and no part of any other.
+//! A store that has lost a table serves its complete slots, and keeps the rest for an export.
 
 mod common;
 
@@ -7,13 +7,15 @@ use std::fs::{self, OpenOptions};
 use std::path::Path;
 use std::process::Command;
 
-use anyhow::ensure;
+use anyhow::{bail, ensure};
 use common::{TIMEOUT, TestCluster, execute_on_primary, wait_until};
 use rushkv_engine::{EngineSettings, RocksEngine, remove_lost_tables};
-use rushkv_replication::{ReplicationSettings, discard_incomplete_replicas, read_store};
+use rushkv_manager::admin::AdminReply;
+use rushkv_replication::{DataModel, ReplicationSettings, read_store, salvage_replicas};
 use rushkv_runtime::FileDisk;
-use rushkv_types::storage::{Engine, REPLICA_PREFIX_BYTES, Scan, Storage, StorageError, WriteBatch};
-use rushkv_types::{EntryId, PartitionId, Random, StoreInfo};
+use rushkv_store::{apply_payloads, remove_damaged_slots};
+use rushkv_types::storage::{Engine, REPLICA_PREFIX_BYTES, Scan, Storage, WriteBatch};
+use rushkv_types::{EntryId, PartitionId, Random, StoreInfo, compute_slot};
 
 const SERVERS: [&str; 3] = ["server-0", "server-1", "server-2"];
 const KEY_COUNT: u64 = 160;
@@ -79,7 +81,7 @@ fn read_contents(directory: &Path) -> StoreContents {
     contents
 }
 
-/// Salvages a copy of the store `source` without the table `name`, and checks it. Returns the number of kept replicas.
+/// Salvages a copy of the store `source` without the table `name`, and checks it. Returns the number of complete replicas.
 fn check_salvage(source: &Path, expected: &StoreContents, name: &str, is_truncated: bool) -> usize {
     let directory = tempfile::tempdir().unwrap();
     assert!(
@@ -96,26 +98,22 @@ fn check_salvage(source: &Path, expected: &StoreContents, name: &str, is_truncat
         false => fs::remove_file(engine_path.join(name)).unwrap(),
     }
     let settings = ReplicationSettings::new(StoreInfo::default(), Vec::new());
-    let result = remove_lost_tables(&engine_path, ENGINE_SETTINGS, |engine, lost_tables| {
-        discard_incomplete_replicas(&settings, Storage { disk: &disk, engine }, lost_tables, 1).map(drop)
-    });
-    if let Err(error) = result {
-        assert_eq!(error, StorageError::DamagedTable("no replica is known to be complete".to_owned()));
-        fs::copy(source.join("engine").join(name), engine_path.join(name)).unwrap();
-        assert!(read_contents(directory.path()) == *expected, "the refusal for {name} has changed the store");
-        return 0;
-    }
+    let (model, mut partitions) = (DataModel { apply_payloads, remove_damaged_slots }, Vec::new());
+    remove_lost_tables(&engine_path, ENGINE_SETTINGS, |engine, lost_tables| {
+        partitions = salvage_replicas(&settings, model, Storage { disk: &disk, engine }, lost_tables, 1)?;
+        Ok(())
+    })
+    .unwrap();
     let StoreContents { replicas, logs } = read_contents(directory.path());
+    assert_eq!(logs.len(), PARTITION_COUNT, "replicas without {name}");
     assert!(
-        replicas.iter().all(|(prefix, data)| expected.replicas[prefix] == *data),
-        "data differs without {name}"
-    );
-    assert!(
-        logs.iter().all(|(partition, log)| expected.logs[partition] == *log),
+        partitions.iter().all(|partition| expected.logs[partition] == logs[partition]),
         "a log differs without {name}"
     );
-    assert_eq!(replicas.len(), logs.len(), "replicas with keys and with a log, without {name}");
-    logs.len()
+    let equal_count =
+        replicas.iter().filter(|(prefix, data)| expected.replicas.get(*prefix) == Some(data)).count();
+    assert!(equal_count >= partitions.len(), "data differs without {name}");
+    partitions.len()
 }
 
 /// Returns the result of [`check_salvage`] and the name of each table.
@@ -129,15 +127,6 @@ fn check_each_table(directory: &Path) -> Vec<(usize, String)> {
         .collect();
     println!("the kept replicas without each table: {results:?}");
     results
-}
-
-#[test]
-#[should_panic(expected = "one table costs all replicas")]
-fn known_issue_salvage_needs_the_table_with_the_latest_catalog() {
-    let cluster = create_stopped_cluster();
-    let results = check_each_table(&cluster.get_node(SERVERS[0]).data_dir);
-    drop(cluster);
-    assert!(results.iter().all(|(kept_count, _)| *kept_count > 0), "one table costs all replicas");
 }
 
 #[test]
@@ -161,12 +150,15 @@ fn table_that_becomes_readable_during_a_salvage_still_counts_as_lost() {
 }
 
 #[test]
-fn last_copy_without_a_table_keeps_exactly_its_complete_partitions() {
+fn last_copy_without_a_table_loses_exactly_the_slots_that_the_operator_accepts() {
     let mut cluster = create_stopped_cluster();
     let directory = cluster.get_node(SERVERS[0]).data_dir.clone();
+    // Some table holds the latest catalog.
     let results = check_each_table(&directory);
-    let partial_results = results.iter().filter(|(kept_count, _)| (1..PARTITION_COUNT).contains(kept_count));
-    let (kept_count, name) = partial_results.max().expect("no table holds only some replicas");
+    assert!(results.iter().all(|(complete_count, _)| *complete_count > 0), "one table affects all replicas");
+    let partial_results =
+        results.iter().filter(|(complete_count, _)| (1..PARTITION_COUNT).contains(complete_count));
+    let (_, name) = partial_results.min().expect("no table holds only some replicas");
 
     fs::remove_file(directory.join("engine").join(name)).unwrap();
     SERVERS[1..].iter().for_each(|name| cluster.wipe_node(name).unwrap());
@@ -179,29 +171,37 @@ fn last_copy_without_a_table_keeps_exactly_its_complete_partitions() {
     cluster.accept_exit(SERVERS[0]);
     fs::rename(directory.join("log/damaged"), directory.join("log/salvage")).unwrap();
     cluster.restart_nodes(&SERVERS[..1]).unwrap();
-    let require_reported_loss = || {
-        let plan = cluster.run_admin(&["recover"])?;
-        ensure!(plan.contains(&format!("to recover {PARTITION_COUNT} partitions")), "{plan}");
-        ensure!(plan.matches("versions up to 0 ").count() == PARTITION_COUNT - kept_count, "{plan}");
-        Ok(())
+    let list_lost_slots = || match serde_json::from_str(&cluster.run_admin(&["recover", "--json"])?)? {
+        AdminReply::Recovery { partitions, plan: Some(_), .. } if partitions.len() == PARTITION_COUNT => {
+            Ok(Vec::from_iter(partitions.into_iter().flat_map(|recovery| recovery.lost_slots)))
+        }
+        reply => bail!("{reply:?}"),
     };
-    wait_until(TIMEOUT, require_reported_loss).unwrap();
+    let lost_slots = wait_until(TIMEOUT, list_lost_slots).unwrap();
     wait_until(TIMEOUT, || cluster.accept_data_loss(&[])).unwrap();
     wait_until(TIMEOUT, || cluster.wait_until_healthy(TIMEOUT).and_then(|_| cluster.run_admin(&["verify"])))
         .unwrap();
 
-    let (address, mut partitions) = (cluster.list_addresses().remove(0), BTreeMap::new());
+    let export_directory = cluster.get_directory().join("export");
+    cluster.run_admin(&["superseded", "export", export_directory.to_str().unwrap()]).unwrap();
+    let read_export =
+        |entry: std::io::Result<fs::DirEntry>| fs::read_to_string(entry?.path().join("partition-00000.resp"));
+    let export: String =
+        export_directory.read_dir().unwrap().map(|entry| read_export(entry).unwrap()).collect();
+    let (address, mut kept_count) = (cluster.list_addresses().remove(0), 0);
     for index in 0..KEY_COUNT {
         let reply = execute_on_primary(&address, &format!("MGET key{index} {{key{index}}}:logged"));
-        let is_kept = reply != "[nil nil]";
-        assert!(!is_kept || reply == format!("[{} {index}]", build_value(index)), "key{index} is outdated");
-        let slot: usize =
-            execute_on_primary(&address, &format!("CLUSTER KEYSLOT key{index}")).parse().unwrap();
-        assert_eq!(
-            *partitions.entry(slot * PARTITION_COUNT / 16_384).or_insert(is_kept),
-            is_kept,
-            "key{index}"
-        );
+        if lost_slots.iter().any(|slots| slots.contains(&compute_slot(format!("key{index}").as_bytes()))) {
+            assert_eq!(reply, "[nil nil]");
+            assert!(export.contains(&format!("{{key{index}}}:logged")), "the export lacks key{index}");
+        } else {
+            assert!(
+                reply == format!("[{} {index}]", build_value(index)),
+                "key{index} is outdated or missing"
+            );
+            kept_count += 2;
+        }
     }
-    assert_eq!(partitions.values().filter(|is_kept| **is_kept).count(), *kept_count);
+    assert!((1..2 * KEY_COUNT).contains(&kept_count), "{kept_count} keys remain without {lost_slots:?}");
+    assert_eq!(execute_on_primary(&address, "RKV.DBSIZE"), kept_count.to_string());
 }

@@ -6,9 +6,11 @@ use std::collections::BTreeSet;
 
 use rushkv_types::{PartitionId, Random};
 
-use super::AdminReply;
 use super::status::join_addresses;
-use crate::recovery::{Assessment, assess_partition, check_latest_log, list_silent_holders, plan_data_loss};
+use super::{AdminReply, PartitionRecovery};
+use crate::recovery::{
+    Assessment, assess_partition, check_latest_log, list_lost_slots, list_silent_holders, plan_data_loss,
+};
 use crate::state::ForcedRecovery;
 use crate::view::ClusterView;
 
@@ -24,10 +26,14 @@ pub(super) fn preview_recovery(
     let plans = plan_recoveries(view, partitions)?;
     let silent_stores: BTreeSet<_> =
         plans.iter().flat_map(|plan| list_silent_holders(view, &plan.recovery)).collect();
+    let describe_plan = |plan: &ForcedRecovery| PartitionRecovery {
+        lost_slots: list_lost_slots(view, &plan.recovery),
+        ..view.state.describe_recovery(plan)
+    };
     Ok(AdminReply::Recovery {
         is_applied: false,
-        partitions: plans.iter().map(|plan| view.state.describe_recovery(plan)).collect(),
-        plan: (silent_stores.is_empty() && !plans.is_empty()).then(|| compute_plan_id(&plans)),
+        partitions: plans.iter().map(describe_plan).collect(),
+        plan: (silent_stores.is_empty() && !plans.is_empty()).then(|| compute_plan_id(view, &plans)),
         silent_servers: silent_stores
             .into_iter()
             .map(|store| view.state.get_address(store).to_owned())
@@ -56,7 +62,7 @@ pub(super) fn confirm_recovery(
             ));
         }
     }
-    if compute_plan_id(&plans) != plan_id {
+    if compute_plan_id(view, &plans) != plan_id {
         return Err(format!(
             "the recovery differs from plan {plan_id}, and nothing was changed; run `rushkv admin recover` again, \
              with the same --partitions"
@@ -92,9 +98,12 @@ fn plan_recoveries(
 }
 
 /// Hashes what `plans` keep. An entry id identifies all earlier entries, so the choice among equal logs does not count.
-fn compute_plan_id(plans: &[ForcedRecovery]) -> String {
+fn compute_plan_id(view: &ClusterView, plans: &[ForcedRecovery]) -> String {
     let values = plans.iter().flat_map(|ForcedRecovery { recovery, .. }| {
+        let slots = list_lost_slots(view, recovery).into_iter().flat_map(|slots| [slots.start, slots.end]);
         [u64::from(recovery.partition.0), recovery.last_entry.epoch.0, recovery.last_entry.version.0]
+            .into_iter()
+            .chain(slots.map(u64::from))
     });
     format!("{:016x}", values.fold(0, |hash, value| Random::new(hash ^ value).draw_u64()))
 }

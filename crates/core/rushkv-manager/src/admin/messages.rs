@@ -4,9 +4,10 @@
 //! ([`AdminRequest::Init`]) or by polling [`AdminRequest::Status`].
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 
 use rushkv_types::superseded::SupersessionReason;
-use rushkv_types::{Address, Epoch, FeatureVersion, PartitionId, Version, WallTime};
+use rushkv_types::{Address, Epoch, FeatureVersion, PartitionId, Slot, Version, WallTime};
 use serde::{Deserialize, Serialize};
 
 /// An administrative request. A `server` is a client address, a peer address or a store id.
@@ -333,4 +334,7 @@ pub struct PartitionRecovery {
     pub last_epoch: Epoch,
     /// The highest version that the manager knows to be committed. Later ones may be committed too.
     pub known_committed_version: Version,
+    /// In a preview, the slots that become empty because a salvage has removed them. Each end is exclusive.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub lost_slots: Vec<Range<Slot>>,
 }

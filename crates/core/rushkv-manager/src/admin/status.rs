@@ -17,7 +17,9 @@ use super::{
 use crate::client_addresses::list_address_conflicts;
 use crate::leader::HEARTBEAT_WINDOW;
 use crate::liveness::StoreView;
-use crate::recovery::{Assessment, Evidence, assess_partition, check_faulty_stores, plan_data_loss};
+use crate::recovery::{
+    Assessment, Evidence, assess_partition, check_faulty_stores, list_lost_slots, plan_data_loss,
+};
 use crate::state::ForcedRecovery;
 use crate::view::ClusterView;
 
@@ -369,6 +371,13 @@ fn describe_forced_recovery(
         return (
             format!("{address} has only the recent log, and no running server has the data before it"),
             "loses every write that no running server has in a full copy".to_owned(),
+        );
+    }
+    if let Some(plan) = plan.filter(|plan| !list_lost_slots(view, &plan.recovery).is_empty()) {
+        let address = view.state.get_address(plan.recovery.primary.store);
+        return (
+            format!("the latest copy, on {address}, lacks the slots of a damaged table"),
+            "empties them (omit the option to list them)".to_owned(),
         );
     }
     let is_member_log = |plan: &ForcedRecovery| {

@@ -29,6 +29,7 @@ impl ClusterState {
             last_version: recovery.last_entry.version,
             last_epoch: recovery.last_entry.epoch,
             known_committed_version: self.get_commit_floor(recovery.partition).version,
+            lost_slots: Vec::new(),
         }
     }
 

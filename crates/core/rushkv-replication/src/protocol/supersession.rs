@@ -8,8 +8,7 @@
 //! recovered log. If the third knows that one of its later entries is committed, it has diverged. Otherwise it keeps
 //! only those entries. A failover keeps nothing, because a verified member has every acknowledged entry.
 
-use rushkv_types::storage::is_continued_payload;
-use rushkv_types::superseded::{RecoveryPoints, SupersededReplica, SupersessionReason};
+use rushkv_types::superseded::{RecoveryPoints, RemovedSlots, SupersededReplica, SupersessionReason};
 use rushkv_types::{EntryId, FeatureVersion, ReplicaId, Version};
 
 use super::context::Context;
@@ -44,7 +43,10 @@ impl ReplicaState {
         if std::mem::replace(&mut self.divergence, divergence) != divergence {
             match divergence {
                 Some(reason) => self.extensions.set(&reason),
-                None => self.extensions.remove::<SupersessionReason>(),
+                None => {
+                    self.extensions.remove::<SupersessionReason>();
+                    self.extensions.remove::<RemovedSlots>();
+                }
             }
             (self.is_dirty, context.checkpoint.is_requested) = (true, true);
         }
@@ -101,7 +103,7 @@ impl ReplicaState {
         after: Version,
         is_unconfirmed: bool,
     ) {
-        let (entries, last_entry) = self.collect_whole_writes(after);
+        let (entries, last_entry) = self.log.collect_whole_writes(after);
         if context.can_supersede_replicas() && has_writes(&entries) {
             let replica = self.describe_superseded(context.allocate_replica_id(), reason, last_entry);
             let replica = SupersededReplica { log_start: Some(after), is_unconfirmed, ..replica };
@@ -114,7 +116,7 @@ impl ReplicaState {
         let (stored_version, (entries, last_entry)) = match self.log_start {
             Some(start) => (start.stored_entry.version, (EntryRange::default(), start.stored_entry)),
             // The checkpoint in flight is written first.
-            None => (self.applying_version, self.collect_whole_writes(self.applying_version)),
+            None => (self.applying_version, self.log.collect_whole_writes(self.applying_version)),
         };
         let is_kept =
             context.can_supersede_replicas() && (stored_version > Version::NONE || has_writes(&entries));
@@ -123,18 +125,6 @@ impl ReplicaState {
             self.record_supersession(context, SupersededUpdate { replica, entries });
         }
         is_kept
-    }
-
-    /// Returns the entries that follow `after`, committed or not, through the last complete write, and the last of them.
-    fn collect_whole_writes(&self, after: Version) -> (EntryRange, EntryId) {
-        let is_complete = |&version: &Version| {
-            !self.log.get_entry(version).is_some_and(|entry| is_continued_payload(entry.1))
-        };
-        let version = after.iter_through(self.log.get_last().version).rfind(is_complete).unwrap_or(after);
-        (
-            self.log.get_range(after, version),
-            self.log.get_id(version).expect("unapplied entries are in the log"),
-        )
     }
 
     fn describe_superseded(

@@ -133,7 +133,7 @@ impl Replicator {
                 let (apply_payloads, progress) = (self.apply_payloads, JobProgress::default());
                 context.health.engine.observe_checkpoint(progress.clone(), now);
                 context.submit_job(JobLane::EngineWrite, move |storage| {
-                    let result = checkpoint.write_to(storage.engine, apply_payloads, &progress);
+                    let result = checkpoint.write_with_catalog_copy(storage, apply_payloads, &progress);
                     Completion::Checkpoint(checkpoint, result, progress)
                 });
                 Stage::Writing

@@ -155,7 +155,8 @@ impl Replicator {
         let spare_bytes =
             storage.disk.read_free_bytes().map(|bytes| bytes.saturating_sub(MAX_START_RESERVE_BYTES));
         checkpoint.tombstone_budget_bytes = compute_tombstone_budget(spare_bytes);
-        let snapshots = checkpoint.write_to(storage.engine, apply_payloads, &JobProgress::default())?;
+        let snapshots =
+            checkpoint.write_with_catalog_copy(storage, apply_payloads, &JobProgress::default())?;
         replicator.finish_checkpoint(checkpoint, snapshots);
         write_store_marker(storage.disk, member.store)?;
         Ok(replicator)

@@ -12,7 +12,6 @@ use rushkv_types::control::{
     ReplicaPosition, StoreReport, ToManager,
 };
 use rushkv_types::driver::Host;
-use rushkv_types::superseded::SupersededReplicas;
 use rushkv_types::survey::LOST_HISTORY_INCREMENT;
 use rushkv_types::{Address, ClusterId, Epoch, MapDelta, PartitionId, StoreId, StoreState, Version};
 
@@ -277,9 +276,7 @@ impl Replicator {
             has_clock_disagreement,
             extensions: self.build_version_extensions().with(&self.build_history_report()),
         };
-        if has_report && self.iter_superseded().next().is_some() {
-            heartbeat.extensions.set(&SupersededReplicas(self.iter_superseded().collect()));
-        }
+        self.report_kept_replicas(&mut heartbeat);
         self.send_to_manager(host, ManagerRequest::Heartbeat(heartbeat), false);
         let context = &self.context;
         // A store with a history has registered before, and its map shows whether the managers still know it.

@@ -1,6 +1,7 @@
 //! The superseded replicas of a store, as its server and the operator see them.
 
-use rushkv_types::superseded::{SupersededReplica, SupersessionReason};
+use rushkv_types::control::{Heartbeat, ReplicaPosition};
+use rushkv_types::superseded::{SalvagedReplicas, SupersededReplica, SupersededReplicas, SupersessionReason};
 use rushkv_types::{EntryId, ReplicaId};
 
 use super::Replicator;
@@ -45,6 +46,20 @@ impl Replicator {
         let checkpoint = &mut context.checkpoint;
         checkpoint.first_intact_incarnation = UNKNOWN_INCARNATION;
         (checkpoint.has_unbounded_damage, checkpoint.is_requested) = (true, true);
+    }
+
+    /// Adds the salvaged replicas to `heartbeat`, and the superseded ones if it has a report.
+    pub(super) fn report_kept_replicas(&self, heartbeat: &mut Heartbeat) {
+        if heartbeat.report.is_some() && self.iter_superseded().next().is_some() {
+            heartbeat.extensions.set(&SupersededReplicas(self.iter_superseded().collect()));
+        }
+        let find_slots = |position: &ReplicaPosition| {
+            Some((position.partition, self.replicas.get(position.partition)?.state.extensions.get().ok()??))
+        };
+        let salvaged = SalvagedReplicas(heartbeat.positions.iter().filter_map(find_slots).collect());
+        if !salvaged.0.is_empty() {
+            heartbeat.extensions.set(&salvaged);
+        }
     }
 
     /// Records the superseded replicas that the written `checkpoint` has added and deleted.

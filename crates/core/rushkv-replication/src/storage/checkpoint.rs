@@ -5,11 +5,12 @@ use crate::EntryRange;
 use crate::storage::catalog::{
     LogStart, ReplicaRecord, STORE_KEY, StoreRecord, build_replica_key, encode_record,
 };
+use crate::storage::catalog_copy::{MAX_COPY_BYTES, remove_catalog_copy, write_catalog_copy};
 use crate::storage::stored_map::MapUpdate;
 use crate::storage::superseded::SupersededUpdate;
 use rushkv_types::extension::Extensions;
 use rushkv_types::storage::{
-    ApplyPayloads, Engine, PartWriter, SnapshotId, StorageResult, WriteBatch, get_replica_range,
+    ApplyPayloads, Engine, PartWriter, SnapshotId, Storage, StorageResult, WriteBatch, get_replica_range,
 };
 use rushkv_types::{ClusterVersions, EntryId, Epoch, JobProgress, PartitionId, ReplicaId};
 use serde_bytes::ByteBuf;
@@ -66,6 +67,26 @@ pub(crate) struct Checkpoint {
 }
 
 impl Checkpoint {
+    /// Calls [`Self::write_to`], and keeps the copy of the catalog current.
+    pub fn write_with_catalog_copy(
+        &self,
+        storage: Storage<'_>,
+        apply_payloads: ApplyPayloads,
+        progress: &JobProgress,
+    ) -> StorageResult<Vec<SnapshotId>> {
+        let tails = self.updates.iter().flat_map(|update| update.tail.iter_entries());
+        let needs_copy = self.versions.has_extensible_storage()
+            && tails.map(|(_, payload)| payload.len()).sum::<usize>() <= MAX_COPY_BYTES;
+        if !needs_copy || !self.retired.is_empty() {
+            remove_catalog_copy(storage.disk)?;
+        }
+        let snapshots = self.write_to(storage.engine, apply_payloads, progress)?;
+        if needs_copy {
+            write_catalog_copy(storage)?;
+        }
+        Ok(snapshots)
+    }
+
     /// Writes the checkpoint, and opens a snapshot for each digest that it serves. Each part is a step of `progress`.
     pub fn write_to(
         &self,

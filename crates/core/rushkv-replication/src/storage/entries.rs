@@ -8,6 +8,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use rushkv_types::control::LogSuffix;
+use rushkv_types::storage::is_continued_payload;
 use rushkv_types::{EntryId, Epoch, Version};
 
 /// Leaves room for every increment of a version.
@@ -159,6 +160,14 @@ impl EntryLog {
         let shared_blocks = self.blocks.iter().filter(|block| overlaps(block)).cloned();
         let open_block = self.open_block.iter().filter(|block| overlaps(block)).cloned().map(Arc::new);
         EntryRange { blocks: shared_blocks.chain(open_block).collect(), after, last }
+    }
+
+    /// Returns the entries that follow `after`, committed or not, through the last complete write, and the last of them.
+    pub fn collect_whole_writes(&self, after: Version) -> (EntryRange, EntryId) {
+        let is_complete =
+            |&version: &Version| !self.get_entry(version).is_some_and(|entry| is_continued_payload(entry.1));
+        let version = after.iter_through(self.get_last().version).rfind(is_complete).unwrap_or(after);
+        (self.get_range(after, version), self.get_id(version).expect("the version is in the log"))
     }
 
     /// Closes the open block, so that it can be shared and trimmed.

@@ -1,6 +1,7 @@
 //! The durable state of a store: the shared log, the catalog, checkpoints and recovery.
 
 pub(crate) mod catalog;
+pub(crate) mod catalog_copy;
 pub(crate) mod checkpoint;
 pub(crate) mod checkpoint_schedule;
 pub(crate) mod entries;

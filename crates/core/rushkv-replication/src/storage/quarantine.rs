@@ -24,7 +24,7 @@ use crate::settings::ReplicationSettings;
 pub const DAMAGED_MARKER: &str = "damaged";
 /// The file that permits the deletion of the store. It must be deleted last.
 pub const RELEASED_MARKER: &str = "released";
-/// The name that an operator gives [`DAMAGED_MARKER`] to permit [`crate::discard_incomplete_replicas`].
+/// The name that an operator gives [`DAMAGED_MARKER`] to permit [`crate::salvage_replicas`].
 pub const SALVAGE_MARKER: &str = "salvage";
 /// Precedes the store id in a file name.
 const STORE_MARKER_PREFIX: &str = "store-";
@@ -111,7 +111,7 @@ impl Quarantine {
         tracing::warn!(
             "the store has a damaged table; it will be emptied and rebuilt once every partition has two other \
              working members. To run with the damaged data instead, delete the file log/{DAMAGED_MARKER} and restart. \
-             To discard only the replicas of a missing or truncated table, rename it to log/{SALVAGE_MARKER} and restart"
+             To run without the slots of a missing or truncated table, rename it to log/{SALVAGE_MARKER} and restart"
         );
         Ok(Self {
             store,

@@ -1,44 +1,81 @@
-//! Reduces a store that has lost tables to the replicas that are provably complete.
+//! Reduces a store that has lost tables to the slots that are provably complete.
 //!
-//! A replica is kept whole or discarded whole. The store then counts as one with a damaged log, so it is no witness, and a
-//! partition that has no other copy waits for an operator.
+//! The removal of a table uncovers older values of its keys. So the remaining keys of each slot in its range become a
+//! superseded replica, which an operator can export. The replica that lacks those slots has diverged, and the store counts
+//! as one with a damaged log. A partition that has no other copy therefore waits until an operator accepts the loss.
+
+use std::collections::BTreeMap;
 
 use rushkv_log::Log;
 use rushkv_types::storage::{
-    Engine, LostTables, Scan, Storage, StorageError, StorageResult, WriteBatch, get_replica_range,
+    ApplyPayloads, Engine, LostTables, PartWriter, RemoveDamagedSlots, Scan, Storage, StorageError,
+    StorageResult, WriteBatch, get_replica_range,
 };
-use rushkv_types::{ClusterMap, JobProgress, PartitionId, ReplicaId};
+use rushkv_types::superseded::{RemovedSlots, SupersededReplica, SupersessionReason};
+use rushkv_types::{ClusterMap, FeatureVersion, JobProgress, PartitionId, ReplicaId};
 
 use super::catalog::{REPLICA_KEY_PREFIX, STORE_KEY, StoreRecord, UNKNOWN_INCARNATION};
+use super::catalog_copy::read_catalog_copy;
 use super::checkpoint::{Checkpoint, ReplicaUpdate};
+use super::entries::{EntryLog, EntryRange};
 use super::recovery::{RecoveredReplica, read_incomplete_store};
+use super::superseded::SupersededUpdate;
 use crate::settings::ReplicationSettings;
 
-/// Deletes each replica whose keys or catalog record `lost_tables` may have held, and returns the partitions of the others.
-/// Its writes are not atomic, so the engine must be a copy. `seed` must differ between calls.
-pub fn discard_incomplete_replicas(
+/// The functions that know the format of payloads and the layout of a replica's keys.
+#[derive(Clone, Copy)]
+pub struct DataModel {
+    /// Applies committed entries.
+    pub apply_payloads: ApplyPayloads,
+    /// Separates the slots that a lost table affects.
+    pub remove_damaged_slots: RemoveDamagedSlots,
+}
+
+/// Removes from each replica what `lost_tables` may have held, and returns the partitions of the complete replicas. At
+/// feature version 0, it deletes the others. Its writes are not atomic, so the engine must be a copy. `seed` must differ
+/// between calls.
+pub fn salvage_replicas(
     settings: &ReplicationSettings,
+    model: DataModel,
     storage: Storage<'_>,
     lost_tables: &dyn LostTables,
     seed: u64,
 ) -> StorageResult<Vec<PartitionId>> {
     let build_refusal = || StorageError::DamagedTable("no replica is known to be complete".to_owned());
-    if lost_tables.may_hold_latest_value(STORE_KEY)? {
+    if !restore_catalog(storage, lost_tables)? {
         return Err(build_refusal());
     }
-    delete_outdated_records(storage.engine, lost_tables)?;
     let mut recovered = read_incomplete_store(storage)?;
-    let (mut updates, mut retired) = (Vec::new(), recovered.retired);
-    for (partition, replica) in recovered.replicas {
-        match lost_tables.overlaps_range(&get_replica_range(replica.id)) {
-            true => retired.push(replica.id),
-            false => updates.push(build_update(partition, &replica)),
-        }
+    let is_damaged = |id| lost_tables.overlaps_range(&get_replica_range(id));
+    if recovered.versions.active < FeatureVersion::V1 {
+        let replicas = recovered.replicas.extract_if(.., |_, replica| is_damaged(replica.id));
+        recovered.retired.extend(replicas.map(|(_, replica)| replica.id));
     }
-    let store = recovered.store.filter(|_| !updates.is_empty()).ok_or_else(build_refusal)?;
-    let partitions = updates.iter().map(|update| update.partition).collect();
+    let superseded_ids = recovered.superseded.iter().map(|update| update.replica.id);
+    let mut ids: Vec<_> =
+        recovered.replicas.values().map(|replica| replica.id).chain(superseded_ids).collect();
+    let store = recovered.store.filter(|_| !ids.is_empty()).ok_or_else(build_refusal)?;
+    ids.sort_unstable();
+    delete_other_replicas(storage.engine, &ids)?;
+    for update in recovered.superseded.iter_mut().filter(|update| is_damaged(update.replica.id)) {
+        update.replica.reason = SupersessionReason::DamagedTable;
+    }
+    let mut last_id = ids.iter().chain(&recovered.retired).copied().max().unwrap_or_default();
+    let (mut partitions, mut updates) = (Vec::new(), Vec::new());
+    for (partition, mut replica) in recovered.replicas {
+        if is_damaged(replica.id) {
+            last_id.0 += 1;
+            let superseded =
+                separate_damage(model, storage.engine, lost_tables, (partition, &mut replica), last_id)?;
+            recovered.superseded.extend(
+                superseded.map(|replica| SupersededUpdate { replica, entries: EntryRange::default() }),
+            );
+        } else {
+            partitions.push(partition);
+        }
+        updates.push(build_update(partition, &replica));
+    }
     updates.sort_by_key(|update| update.replica);
-    delete_other_replicas(storage.engine, &updates)?;
     // The old log has records of the discarded replicas, so the catalog takes over the entries of the others.
     let (_, log_position) = Log::create(storage.disk, settings.log, seed, recovered.log_position)?;
     let store_record = StoreRecord {
@@ -54,12 +91,52 @@ pub fn discard_incomplete_replicas(
         extensions: recovered.extensions,
         updates,
         superseded: recovered.superseded,
-        retired,
+        retired: recovered.retired,
         tombstone_budget_bytes: 0,
     };
-    // No update has committed entries.
-    checkpoint.write_to(storage.engine, |_, _, _, _| Ok(()), &JobProgress::default())?;
+    checkpoint.write_to(storage.engine, model.apply_payloads, &JobProgress::default())?;
     Ok(partitions)
+}
+
+/// Removes the doubtful keys from `replica`, and describes them unless there are none. `unused_id` has no keys.
+fn separate_damage(
+    model: DataModel,
+    engine: &dyn Engine,
+    lost_tables: &dyn LostTables,
+    (partition, replica): (PartitionId, &mut RecoveredReplica),
+    unused_id: ReplicaId,
+) -> StorageResult<Option<SupersededReplica>> {
+    let reason = SupersessionReason::DamagedTable;
+    let describe_keys = |id, last_entry| SupersededReplica {
+        id,
+        partition,
+        reason,
+        log_start: None,
+        last_entry,
+        is_unconfirmed: false,
+    };
+    if let Some(start) = &mut replica.log_start {
+        // Its log does not depend on its outdated keys.
+        let (id, last_entry) =
+            (std::mem::replace(&mut replica.id, unused_id), std::mem::take(&mut start.stored_entry));
+        return Ok(Some(describe_keys(id, last_entry)));
+    }
+    // Payloads hold absolute key counts, so none may follow the removal.
+    let (entries, last_entry) = replica.log.collect_whole_writes(replica.log.get_base().version);
+    let payloads: Vec<_> = entries.iter_entries().map(|(_, payload)| payload).collect();
+    engine.write_parts(&mut |append_part| {
+        PartWriter::write_parts(append_part, 0, |writer| {
+            (model.apply_payloads)(engine, replica.id, &payloads, writer)
+        })
+    })?;
+    replica.log = EntryLog::new(last_entry);
+    let (slots, has_keys) = (model.remove_damaged_slots)(engine, replica.id, unused_id, lost_tables)?;
+    tracing::warn!(partition = partition.0, ?slots, "removing these slots from the replica");
+    let earlier_slots =
+        replica.extensions.get().ok().flatten().map_or(Vec::new(), |RemovedSlots(slots)| slots);
+    replica.extensions.set(&RemovedSlots([earlier_slots, slots].concat()));
+    replica.extensions.set(&reason);
+    Ok(has_keys.then(|| describe_keys(unused_id, last_entry)))
 }
 
 /// Returns the update that stores all entries of `replica` as its tail.
@@ -78,25 +155,39 @@ fn build_update(partition: PartitionId, replica: &RecoveredReplica) -> ReplicaUp
     }
 }
 
-fn delete_outdated_records(engine: &dyn Engine, lost_tables: &dyn LostTables) -> StorageResult<()> {
-    let (mut keys, mut batch) = (Vec::new(), WriteBatch::default());
+/// Replaces each catalog record that may be outdated with that of the copy, or else deletes it. Returns false, and changes
+/// nothing, if that leaves no store record.
+fn restore_catalog(storage: Storage<'_>, lost_tables: &dyn LostTables) -> StorageResult<bool> {
+    let copy = read_catalog_copy(storage.disk)?.unwrap_or_default();
+    let is_store_record_lost = lost_tables.may_hold_latest_value(STORE_KEY)?;
+    if is_store_record_lost && copy.is_empty() {
+        return Ok(false);
+    }
+    let stored_record = storage.engine.get_value(STORE_KEY)?;
+    let is_copy_current = copy.last().map(|(_, value)| value.as_slice()) == stored_record.as_deref();
+    let mut records: BTreeMap<_, _> = BTreeMap::new();
     let scan = Scan { start: REPLICA_KEY_PREFIX, end: STORE_KEY, is_reverse: false, snapshot: None };
-    engine.scan_range(scan, &mut |key, _| {
-        keys.push(key.to_vec());
+    storage.engine.scan_range(scan, &mut |key, _| {
+        records.insert(key.to_vec(), None);
         true
     })?;
-    for key in keys {
+    // The store record names its checkpoint, and records of different checkpoints do not fit one log position.
+    if is_store_record_lost || is_copy_current {
+        records.extend(copy.iter().map(|(key, value)| (key.to_vec(), Some(value.as_slice()))));
+    }
+    let mut batch = WriteBatch::default();
+    for (key, value) in records {
         if lost_tables.may_hold_latest_value(&key)? {
-            batch.push_operation(&[&key], None);
+            batch.push_operation(&[&key], value);
         }
     }
-    engine.write_batch(&batch)
+    storage.engine.write_batch(&batch).map(|()| true)
 }
 
-/// Deletes the keys between the replicas of `updates`. A new replica may get the id of one whose record is lost.
-fn delete_other_replicas(engine: &dyn Engine, updates: &[ReplicaUpdate]) -> StorageResult<()> {
+/// Deletes the keys between the replicas `ids`, which are sorted. A new replica may get the id of one whose record is lost.
+fn delete_other_replicas(engine: &dyn Engine, ids: &[ReplicaId]) -> StorageResult<()> {
     let (mut start, mut batch) = (get_replica_range(ReplicaId(0)).start, WriteBatch::default());
-    for replica in updates.iter().map(|update| update.replica).chain([ReplicaId(u64::MAX)]) {
+    for replica in ids.iter().copied().chain([ReplicaId(u64::MAX)]) {
         let range = get_replica_range(replica);
         if start < range.start {
             batch.delete_range(start..range.start);

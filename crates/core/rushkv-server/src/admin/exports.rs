@@ -344,7 +344,12 @@ impl Server {
                 }
                 let source = match replica.log_start {
                     Some(_) => ExportSource::UnreadLog(replica.id),
-                    None => ExportSource::Data(ExportCursor::new(replica.id, snapshot)),
+                    None => {
+                        let mut cursor = ExportCursor::new(replica.id, snapshot);
+                        // A replica whose digest differs may be as inconsistent as one that has lost a table.
+                        cursor.tolerates_damage = true;
+                        ExportSource::Data(cursor)
+                    }
                 };
                 self.start_export(host, origin, snapshot, source, replica.last_entry.version);
             }

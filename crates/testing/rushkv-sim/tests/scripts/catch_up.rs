@@ -65,7 +65,12 @@ fn learner_survives_power_loss_at_installation_and_at_admission() {
 
 #[test]
 fn aborted_copies_release_their_slots_and_block_nothing() {
-    run_adjusted_script(require_slow_snapshots, |script| {
+    // The last copy must outlast the link check of the status, which takes up to two heartbeat intervals.
+    let adjust_plan = |plan: &mut Plan| {
+        require_slow_snapshots(plan);
+        plan.tuning.copy_rate /= 2;
+    };
+    run_adjusted_script(adjust_plan, |script| {
         let learner = start_snapshot(script);
         // A server has 32 slots for outgoing copies.
         for _ in 0..40 {

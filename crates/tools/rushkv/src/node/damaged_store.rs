@@ -6,10 +6,11 @@ use std::path::Path;
 use anyhow::Context;
 use rushkv_engine::{EngineSettings, RocksEngine, remove_lost_tables};
 use rushkv_replication::{
-    DAMAGED_MARKER, RELEASED_MARKER, ReplicationSettings, SALVAGE_MARKER, check_store_marker,
-    discard_incomplete_replicas, has_marker,
+    DAMAGED_MARKER, DataModel, RELEASED_MARKER, ReplicationSettings, SALVAGE_MARKER, check_store_marker,
+    has_marker, remove_catalog_copy, salvage_replicas,
 };
 use rushkv_runtime::{FileDisk, generate_random_bytes};
+use rushkv_store::{apply_payloads, remove_damaged_slots};
 use rushkv_types::storage::{Disk, Storage, StorageError, StorageResult};
 
 /// Empties the store if the managers have released it. The marker goes last, so an interrupted call is repeated.
@@ -34,7 +35,7 @@ pub(super) fn empty_released_store(disk: &FileDisk, engine_path: &Path) -> anyho
     Ok(disk.sync_directory()?)
 }
 
-/// Discards the replicas of missing and truncated tables, if an operator has asked for it. If the damage prevents that,
+/// Removes the slots of missing and truncated tables, if an operator has asked for it. If the damage prevents that,
 /// the store returns to its quarantine unchanged.
 pub(super) fn salvage_store(
     disk: &FileDisk,
@@ -47,13 +48,14 @@ pub(super) fn salvage_store(
     }
     let seed = u64::from_le_bytes(generate_random_bytes());
     let result = remove_lost_tables(engine_path, engine_settings, |engine, lost_tables| {
-        let partitions = discard_incomplete_replicas(settings, Storage { disk, engine }, lost_tables, seed)?;
+        let model = DataModel { apply_payloads, remove_damaged_slots };
+        let partitions = salvage_replicas(settings, model, Storage { disk, engine }, lost_tables, seed)?;
         let partitions = partitions.iter().map(ToString::to_string).collect::<Vec<_>>().join(",");
-        tracing::warn!(%partitions, "keeping the complete replicas of these partitions, and discarding all others");
+        tracing::warn!(%partitions, "the replicas of these partitions are complete");
         Ok(())
     });
     match result {
-        Ok(()) => disk.remove_file(SALVAGE_MARKER)?,
+        Ok(()) => remove_catalog_copy(disk).and_then(|()| disk.remove_file(SALVAGE_MARKER))?,
         Err(StorageError::DamagedTable(_)) => disk.rename_file(SALVAGE_MARKER, DAMAGED_MARKER)?,
         Err(_) => {}
     }
