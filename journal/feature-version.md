@@ -47,7 +47,8 @@ so the version arrives before the routes.
 - A sixth of the swarm starts at version 0. In 600 seeds, 99 finalized, and in 7 an old release was refused after a rollback that raced with the finalization or after the loss of a disk. Both planted bugs are caught by the first seed.
   The simulated old release is the new code with a lower limit, so the oracle compares variant indexes and format bytes with those of 0.3.0. It does not inspect messages that 0.3.0 may simply drop.
 - The golden bytes come from a build of bdb8bec that printed what it encoded in the simulator. Hand-written values would have needed constructors for private types in both trees.
-- `tests/upgrade` uses real processes. The longest request of six runs took 76, 44, 20, 20, 38 and 102 ms, against a target of 100, and the finalization 0.5 to 0.9 s (measured at load averages of 22 to 28 on 32 vCPUs). With 300 servers and
+- `tests/upgrade` uses real processes. In 14 runs on a shared machine with 32 vCPUs, at load averages of about 20 to 40, the longest request took 48, 76, 44, 20, 20, 38, 102, 40, 35, 32, 76, 38, 208
+  and 40 ms (measured). The two above the target of 100 ms were not traced to a step. The finalization took 0.4 to 0.9 s. With 300 servers and
   64 partitions, the finalization took 0.67 s in each of three seeds (simulated).
 - The suite builds bdb8bec against the workspace's `librocksdb.a` (`ROCKSDB_LIB_DIR`). That took 700 CPU-seconds, and 189 s with four jobs (measured once). A shared target directory would have replaced the
   executable under test and held cargo's lock. One run takes about 60 s, so `scripts/test` starts it in the background.
