@@ -52,6 +52,9 @@ impl Simulation {
             return;
         }
         let commits = self.oracles.list_commits(partition);
+        // A write that an earlier recovery has kept may have moved to other disks since.
+        self.held_writes
+            .retain(|held| held.partition != partition || find_commit(&commits, held.last_write).is_none());
         for machine in self.cluster.get_servers() {
             let Some(store) = self.read_intact_store(machine) else { continue };
             let mut writes = commits.iter().rev().filter(|entry| entry.completes_write).map(|entry| entry.id);

@@ -1,0 +1,67 @@
+# Superseded replicas
+
+**Problem.** Five paths deleted the only copy of acknowledged writes without an operator's command: a snapshot or a removal after a forced recovery; the same, or a
+truncation, after a recovery from two old disks; the appointment of a log replica without its full copy; the advice to empty a server whose committed entry
+conflicted with its primary's; and the release of a damaged store that a forced recovery had ignored.
+
+**Rule.** Whatever replaces, drops or truncates a replica first asks whether the partition may lack its data (`protocol/supersession.rs`). If so, the engine keys stay under
+their replica id with a catalog record of their own. No data is copied.
+
+## When to supersede
+
+| Option | Verdict |
+|---|---|
+| As soon as the replica is obsolete | It could no longer complete a log replica, or serve a second forced recovery |
+| **When it would be destroyed** | Chosen. Until then it is obsolete, which already means that it acknowledges nothing |
+| By a checkpoint alone, without a log record | A learner or a new primary would wait for that checkpoint |
+| Empty a diverged member at once | It would be an undamaged witness with an empty log, or take over with one |
+
+## Telling a lost tail from an ordinary one
+
+A member that returns cannot know by itself whether its last entries survived. A backup logs the commit of an entry only with the next one, so the
+last acknowledged write looks like an uncommitted tail.
+
+| Option | Verdict |
+|---|---|
+| Compare with the primary's log | It finds the conflict only while that log reaches back. A snapshot or a removal compares nothing |
+| Keep every truncated tail | Each failover under load would leave work for an operator |
+| Ask the manager before each truncation | A failover would need a further round trip, and could not finish without managers |
+| **The configuration names the end of the recovered log, for each other member** | Chosen. A point goes when its member is readmitted or gone |
+
+If the member knows that an entry after that point is committed, it keeps its whole replica. Otherwise it keeps only the tail, without a warning: a power loss under
+load with a late third server leaves such tails, and whole replicas would cost gigabytes and a copy each. In 1,500 simulated seeds with 2,284 recoveries, none was left.
+
+After a forced recovery, every other replica with data is kept. Skipping those that are a prefix of the chosen log was designed and dropped: the chosen replica can be a salvaged
+one that lacks slots, and the prefix is then their only copy.
+
+A full copy is stored with its uncommitted entries applied, as a recovery from it would. A log without its earlier data is stored as payloads, because applying it to nothing would lose its deletions.
+
+## Log replicas stay the default
+
+The alternative is to refuse writes until a second full copy exists, which took 9 to 69 s (measured, log-replicas.md) against a promise of 10 s. It would save no data. The earlier data has
+one copy during that time either way, and the new writes are on two disks and can be exported after the loss of either. So no option was added.
+
+## Forced recovery
+
+The limits of 3 s and 30 s guessed that a silent server was lost. Now the operator says so with `admin remove`, which is reversible. The preview still answers while servers are
+silent, so that the loss is known before the removal, but it has no plan id. The id hashes only what is kept, so a restart or another choice among equal logs does not invalidate it.
+
+## Unreadable manager state
+
+The former rule discarded the state after a second failed read, with a sync in between. Any number of retries only moves that limit. Discarding as soon as a leader is heard would leave three
+managers with two copies before the replacement has committed. So the manager waits for that commit. A bad checksum and a sole manager follow the same rule, which removed two special cases.
+
+## Salvage
+
+| Decision | Why |
+|---|---|
+| Remove whole slots, although a string in a newer table is provably current | A hash key would otherwise be partly present |
+| A partition returns errors as a whole until the loss is accepted | Its single log needs that command anyway, so errors by slot would add a check to every request for nothing |
+| The copy of the catalog is a file beside the log | A second copy at the end of the engine's keys would be atomic, but its table would span the ids of new replicas, which snapshots need to be free |
+| The copy is removed before a checkpoint that deletes a replica | One checkpoint late, it would describe a replica without keys |
+
+With 14 tables and 32 replicas, the loss of any one table left 22 to 32 replicas complete (measured, one run). Before, one of them cost all 32. The copy costs two syncs per checkpoint.
+
+## A wrong oracle
+
+Seed 8302033 reported a destroyed write. That write had survived a first forced recovery, moved to other servers, and was lost by a second one. The oracle now forgets the disks of a write that the partition has kept.
