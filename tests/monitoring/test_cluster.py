@@ -289,5 +289,8 @@ class ClusterTest(unittest.TestCase):
         # A restarted server trusts only the new authority, and is trusted only under it.
         nodes[0].stop_process()
         nodes[0].start_process()
-        wait_until(lambda: "incarnation 2" in cluster.run_admin("status"), "the registration of the server")
+        wait_until(
+            lambda: re.search(r"incarnation (?!1\))", cluster.run_admin("status")),
+            "the registration of the server",
+        )
         cluster.wait_until_healthy()

@@ -311,12 +311,6 @@ impl ClusterMap {
         matches!(record.state, StoreState::Active | StoreState::Draining).then_some(record.member)
     }
 
-    /// Returns whether fewer than two members of `configuration` still have a store whose log counts in a recovery.
-    pub fn has_lost_members(&self, configuration: &Configuration) -> bool {
-        let members = configuration.iter_members().filter(|member| member.incarnation != 0);
-        members.filter(|member| self.get_current_member(member.store).is_some()).nth(1).is_none()
-    }
-
     /// Returns whether `delta` leads from this map to a later one of the same history.
     fn is_delta_applicable(&self, delta: &MapDelta) -> bool {
         (delta.base_revision..delta.revision).contains(&self.revision)

@@ -38,11 +38,11 @@ pub struct SurveyReport {
     pub max_counter: u64,
     /// A manager leader answers the server.
     pub has_manager: bool,
-    /// The server's map, if the request asks for it. A restarted server has none.
+    /// The server's map, if the request asks for it. At feature version 0, a restarted server has none.
     pub map: Option<ClusterMap>,
     /// One element per replica, in partition order.
     pub replicas: Vec<ReplicaSummary>,
-    /// [`ClusterMap::has_lost_members`] held for a partition in the last map of this store, also of an earlier process.
+    /// Only release 0.3.0 sets and reads it.
     pub has_lost_members: bool,
     /// Tagged additions, which include those of `map`.
     pub extensions: Extensions,

@@ -54,9 +54,9 @@ impl Manager {
         self.consensus.get_state().counters
     }
 
-    /// Returns whether this manager may act only once more servers have reported their stored maps.
-    pub fn awaits_server_reports(&self) -> bool {
-        self.leaderless.history.find_obstacle(&self.consensus).is_some()
+    /// Returns whether this manager knows that the group was not rolled back.
+    pub fn is_history_verified(&self) -> bool {
+        self.consensus.is_history_verified()
     }
 
     /// Returns whether a further member of `partition` may leave only once half of the servers have stored the map.

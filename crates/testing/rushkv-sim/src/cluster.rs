@@ -164,7 +164,10 @@ impl Cluster {
             } else {
                 member.incarnation
             };
-            lineage.store == Some(member.store) && incarnation >= lineage.first_intact_incarnation
+            // Incarnation 0 marks a member whose log counts for nothing.
+            member.incarnation != 0
+                && lineage.store == Some(member.store)
+                && incarnation >= lineage.first_intact_incarnation
         })
     }
 

@@ -27,6 +27,7 @@ pub mod plan;
 mod repair;
 pub mod report;
 mod retention;
+mod rollback;
 #[allow(clippy::disallowed_types, clippy::disallowed_methods, reason = "it runs outside the simulation")]
 mod runner;
 pub mod scenarios;

@@ -62,6 +62,9 @@ impl Simulation {
         if let Some(partition) = plan.lost_partition.filter(|_| !plan.has_faults_during_init) {
             self.run_data_loss_phase(plan, PartitionId(partition.0 % plan.topology.partition_count))?;
         }
+        if let Some(rollback) = plan.rollback.filter(|_| !plan.has_faults_during_init && !plan.has_upgrade) {
+            self.run_rollback_phase(plan, rollback)?;
+        }
         let end_time = self.world.now + plan.fault_phase_ms * MILLISECOND;
         self.clients.set_load_enabled(&mut self.world, true);
         self.injector.begin_fault_phase(&mut self.world, end_time);
@@ -70,6 +73,7 @@ impl Simulation {
         self.run_until(end_time)?;
         self.injector.end_fault_phase(&mut self.world);
         if !is_created {
+            self.rebuild_unverifiable_managers()?;
             self.create_cluster(plan, machine_count)?;
         }
         if !plan.outages.is_empty() {
@@ -78,6 +82,7 @@ impl Simulation {
             self.check_service(plan.topology.partition_count)?;
         }
         self.injector.end_outages(&mut self.world);
+        self.rebuild_unverifiable_managers()?;
         // A partition with one member cannot serve while all other servers are draining.
         for _ in self.cluster.get_servers() {
             self.end_forgotten_drain()?;

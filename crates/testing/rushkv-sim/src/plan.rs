@@ -45,10 +45,22 @@ pub struct Plan {
     /// Before the fault phase, stops all members of this partition and recovers it with data loss.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub lost_partition: Option<PartitionId>,
+    /// Before the fault phase, returns all managers to earlier disks.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub rollback: Option<Rollback>,
     /// The fault schedule.
     pub faults: Vec<Fault>,
     /// Faults that start when the fault phase ends, and last until every recoverable partition serves.
     pub outages: Vec<Outage>,
+}
+
+/// The nodes that return to earlier disks together.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Rollback {
+    /// Only the managers. They must not act, and the operator rebuilds them.
+    Managers,
+    /// They continue with another history, and the remaining server returns later.
+    AllButOneServer,
 }
 
 /// The size of the cluster.

@@ -47,6 +47,7 @@ impl Simulation {
                 return Err(violation);
             }
             self.discard_quarantined_replicas();
+            self.rebuild_unverifiable_managers()?;
             let partitions = self.list_stuck_partitions()?;
             if !partitions.is_empty() {
                 self.check_client_history(plan)?;

@@ -186,6 +186,7 @@ impl Scenario {
             checks_only_safety: false,
             has_upgrade: false,
             lost_partition: None,
+            rollback: None,
             fault_phase_ms: 0,
             faults: Vec::new(),
             outages: Vec::new(),

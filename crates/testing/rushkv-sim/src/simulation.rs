@@ -21,6 +21,8 @@ const POLL_INTERVAL: Time = 10 * MILLISECOND;
 const ADMIN_TIMEOUT: Time = SECOND;
 /// A status reply needs hundreds of round trips through the smallest socket buffers.
 const STATUS_TIMEOUT: Time = 5 * SECOND;
+/// A rebuild waits for a leader, and then has two rounds.
+const REBUILD_TIMEOUT: Time = 10 * SECOND;
 /// The number of consecutive turns without input and without idle time that counts as a busy loop.
 const MAX_SPIN_COUNT: u32 = 10_000;
 /// A smaller cluster has too few simultaneous turns to keep other threads busy.
@@ -168,7 +170,8 @@ impl Simulation {
     /// Turns the product's own reports of corruption into violations. No injected fault can cause them.
     fn check_probe_hits(&self) -> Result<(), Violation> {
         let is_forbidden = |name| {
-            FORBIDDEN_PROBES.contains(&name)
+            (FORBIDDEN_PROBES.contains(&name)
+                && !(name == "replication_digest_mismatch" && self.oracles.ignores_replicas))
                 || (name == "manager_data_loss_accepted" && !self.is_data_loss_permitted)
         };
         let Some(hit) = self.world.probe_hits.iter().find(|hit| is_forbidden(hit.name)) else {
@@ -262,7 +265,11 @@ impl Simulation {
         let Some(&gateway) = running.get(self.random.draw_below(running.len() as u64) as usize) else {
             return Ok(Err("no server is running".to_owned()));
         };
-        let timeout = if *request == AdminRequest::Status { STATUS_TIMEOUT } else { ADMIN_TIMEOUT };
+        let timeout = match request {
+            AdminRequest::Status => STATUS_TIMEOUT,
+            AdminRequest::RecoverManagers(_) => REBUILD_TIMEOUT,
+            _ => ADMIN_TIMEOUT,
+        };
         let ticket = self.operator.send_request(&mut self.world, gateway, request);
         self.wait_until(self.world.now + timeout, |simulation| simulation.operator.is_finished(ticket))?;
         Ok(self.operator.take_result(&mut self.world, ticket))

@@ -15,7 +15,7 @@ use sequences::{SEQUENCE_KINDS, SequenceKind};
 use crate::driver::{EngineOperation, Hardware, LinkEffect};
 use crate::plan::{
     DataLoss, Fault, FaultKind, LinkDirection, Load, Outage, OutageKind, PLAN_FORMAT_VERSION, PausePositions,
-    Plan, StopKind, Target, Topology, Trigger, Tuning,
+    Plan, Rollback, StopKind, Target, Topology, Trigger, Tuning,
 };
 
 /// A family of faults that a seed enables or disables as a whole.
@@ -96,6 +96,12 @@ pub fn draw_plan(seed: u64) -> Plan {
         has_faults_during_init: seed.is_multiple_of(8),
         has_upgrade: false,
         lost_partition: (seed % 16 == 1).then_some(PartitionId::FIRST),
+        // The library client of an even seed checks counters that a rollback of the servers would reset.
+        rollback: match seed % 32 {
+            6 => Some(Rollback::Managers),
+            21 => Some(Rollback::AllButOneServer),
+            _ => None,
+        },
         faults: Vec::new(),
         outages: Vec::new(),
     };
@@ -135,7 +141,8 @@ pub fn draw_plan(seed: u64) -> Plan {
 pub fn draw_outage_plan(seed: u64) -> Plan {
     let mut random = Random::new(seed ^ 0x0074_a6e5_0074_a6e5);
     let fault_phase_ms = choose_value(&mut random, &[500, 1_500, 3_000]);
-    let mut plan = Plan { has_faults_during_init: false, lost_partition: None, ..draw_plan(seed) };
+    let mut plan =
+        Plan { has_faults_during_init: false, lost_partition: None, rollback: None, ..draw_plan(seed) };
     let sequence_kind = seed.is_multiple_of(4).then_some(SequenceKind::LostBackups);
     sequence_kind.inspect(|kind| kind.adapt_plan(&mut plan));
     plan.fault_phase_ms = fault_phase_ms;
@@ -159,7 +166,7 @@ pub fn draw_outage_plan(seed: u64) -> Plan {
 /// Returns the plan of the `timeout-swarm` scenario for `seed`. Servers and managers then accuse each other at any moment.
 pub fn draw_timeout_plan(seed: u64) -> Plan {
     let mut random = Random::new(seed ^ 0x0071_3e07_0071_3e07);
-    let mut plan = Plan { checks_only_safety: true, ..draw_plan(seed) };
+    let mut plan = Plan { checks_only_safety: true, rollback: None, ..draw_plan(seed) };
     let tuning = &mut plan.tuning;
     for timeout_ms in [
         &mut tuning.min_failure_timeout_ms,

@@ -105,12 +105,6 @@ enum AdminCommand {
         /// With --managers: stopped servers whose data is lost. They are removed from the cluster.
         #[arg(long, value_name = "SERVER,...", value_delimiter = ',', requires = "managers")]
         gone: Vec<String>,
-        /// With --managers: the number of servers, including those that are gone. Needed if all have restarted.
-        #[arg(long, value_name = "COUNT", requires = "managers")]
-        servers: Option<u32>,
-        /// With --managers: the number of partitions. Needed if all servers have restarted and no manager has state.
-        #[arg(long, value_name = "COUNT", requires = "managers")]
-        partition_count: Option<u32>,
     },
     /// Completes an upgrade.
     Upgrade {
@@ -189,20 +183,13 @@ async fn run_subcommand(client: &AdminClient, command: AdminCommand, is_json: bo
             BalanceAction::Resume => AdminRequest::SetBalancePaused { is_paused: false },
             BalanceAction::Wait => return operations::wait_for_balance(client, is_json).await,
         },
-        AdminCommand::Recover {
-            managers: Some(manager_addresses),
-            gone,
-            servers,
-            partition_count,
-            accept_data_loss,
-            ..
-        } => AdminRequest::RecoverManagers(RebuildOptions {
-            manager_addresses,
-            gone_servers: gone.into_iter().collect(),
-            server_count: servers,
-            partition_count,
-            accept_data_loss,
-        }),
+        AdminCommand::Recover { managers: Some(manager_addresses), gone, accept_data_loss, .. } => {
+            AdminRequest::RecoverManagers(RebuildOptions {
+                manager_addresses,
+                gone_servers: gone.into_iter().collect(),
+                accept_data_loss,
+            })
+        }
         AdminCommand::Recover { plan: Some(plan), partitions, .. } => {
             AdminRequest::ConfirmRecovery { partitions, plan }
         }

@@ -108,17 +108,12 @@ fn erased_state_is_rebuilt_from_running_and_from_restarted_servers() {
         cluster.kill_nodes(&restarted_names).unwrap();
         managers.iter().for_each(|name| cluster.wipe_node(name).unwrap());
         cluster.restart_nodes(&restarted_names).unwrap();
-        let describe_result = |options| match run_rebuild(&cluster, options) {
-            Err(error) if !error.to_string().contains("add --partition-count") => Err(error),
-            result => Ok(result.unwrap_or_else(|error| error.to_string())),
-        };
-        let message = wait_until(TIMEOUT, || describe_result(&[])).unwrap();
-        if restarted_names == managers {
-            assert!(message.contains("32 of 32 partitions kept their primary"), "{message}");
-        } else {
-            assert!(message.contains("at least"), "{message}");
-            wait_until(TIMEOUT, || run_rebuild(&cluster, &["--servers=4", "--partition-count=32"])).unwrap();
-        }
+        let message = wait_until(TIMEOUT, || run_rebuild(&cluster, &[])).unwrap();
+        let kept_count = if restarted_names == managers { 32 } else { 0 };
+        assert!(
+            message.contains(&format!("; {kept_count} of 32 partitions kept their primary")),
+            "{message}"
+        );
         run_health_loop(&cluster);
     }
     check_cluster(&mut cluster);

@@ -67,18 +67,14 @@ pub enum AdminRequest {
     FinalizeUpgrade,
 }
 
-/// What an operator states for a rebuild of the managers' state.
+/// What an operator states for a rebuild of the managers' state. Release 0.3.0 sends further fields, which are ignored.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(default, deny_unknown_fields)]
+#[serde(default)]
 pub struct RebuildOptions {
     /// The new managers, if the server that forwards the request does not know them.
     pub manager_addresses: Vec<Address>,
     /// Stopped servers whose data is lost.
     pub gone_servers: BTreeSet<String>,
-    /// The number of servers, including those that are gone. It is needed if no server has the latest map.
-    pub server_count: Option<u32>,
-    /// The number of partitions. It is needed if neither a server nor a manager has a map.
-    pub partition_count: Option<u32>,
     /// Rebuilds even if servers that do not answer may have been the only members of a partition.
     pub accept_data_loss: bool,
 }

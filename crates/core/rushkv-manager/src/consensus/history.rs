@@ -8,8 +8,6 @@ use rushkv_types::{FeatureVersion, Instant};
 use super::Consensus;
 use crate::state::Command;
 
-const IS_ENABLED: bool = false;
-
 /// What one process knows about the history.
 #[derive(Default)]
 pub(super) struct HistoryStatus {
@@ -33,10 +31,7 @@ impl Consensus {
     /// Proposes the id of the current term unless that is done, and returns whether further commands may follow.
     pub fn label_term(&mut self, host: &mut dyn Host) -> bool {
         let term = Some(self.raft.get_term());
-        if !IS_ENABLED
-            || self.history.labelled_term == term
-            || self.get_state().get_feature_version() < FeatureVersion::V1
-        {
+        if self.history.labelled_term == term || self.get_state().get_feature_version() < FeatureVersion::V1 {
             return true;
         }
         let command = Command::StartTerm { term_id: self.random.draw_u64() | 1 };

@@ -1,7 +1,7 @@
 //! Decides from the servers' reports whether a rebuild is safe, and builds its map.
 //!
-//! The former managers may have committed configurations after the newest map that was found. No running process knows
-//! one, so it matters only if a process that has ended acted on it:
+//! The map is the newest that a server has stored. The former managers may have committed later configurations.
+//! No running process knows one, so it matters only if a process that has ended acted on it:
 //!
 //! - A later primary has left an entry of its epoch in the logs before it served.
 //! - The same primary may have changed its backups. The map includes all such changes if that process still runs, or if
@@ -13,19 +13,24 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
-use rushkv_types::history::HistoryPoint;
+use rushkv_types::history::{HistoryPoint, HistoryReport};
 use rushkv_types::survey::{LOST_HISTORY_INCREMENT, ReplicaSummary, SurveyReport};
 use rushkv_types::{
-    ClusterMap, ClusterVersions, Configuration, EntryId, Epoch, Member, REPLICA_COUNT, SLOT_COUNT, StoreId,
-    StoreInfo, StoreRecord, StoreState,
+    ClusterMap, ClusterVersions, Configuration, EntryId, Epoch, Member, REPLICA_COUNT, StoreId, StoreInfo,
+    StoreRecord, StoreState,
 };
 
 use crate::admin::RebuildOptions;
+use crate::history::join_addresses;
+
+const UNSTORED_MAP_ADVICE: &str =
+    "Servers store it only once an upgrade is finalized, so run the rebuild with release 0.3.0 on all nodes";
 
 /// The latest report of one store.
 pub struct ServerReport {
     pub member: Member,
     pub map_revision: u64,
+    pub history: HistoryReport,
     pub report: SurveyReport,
 }
 
@@ -34,6 +39,8 @@ pub struct Evidence {
     pub options: RebuildOptions,
     /// The newest map.
     pub map: ClusterMap,
+    /// The point of this manager's own map.
+    pub manager_point: HistoryPoint,
     /// The highest feature versions of this manager and of any report.
     pub versions: ClusterVersions,
     pub reports: BTreeMap<StoreId, ServerReport>,
@@ -53,7 +60,7 @@ impl Evidence {
     /// Fails unless the reports are known to include the latest log of every partition. All required stores have
     /// answered.
     pub fn check_completeness(&self) -> Result<(), String> {
-        let RebuildOptions { gone_servers, server_count, accept_data_loss, .. } = &self.options;
+        let RebuildOptions { gone_servers, accept_data_loss, .. } = &self.options;
         let is_silent = |name: &str| {
             self.iter_silent_records().any(|record| matches_name(name, record.member.store, &record.info))
         };
@@ -68,73 +75,66 @@ impl Evidence {
                 return Err(format!("server {address} is running, so it is not gone"));
             }
         }
-        let logs = self.collect_logs()?;
-        let is_map_recent = self.reports.keys().any(|store| self.is_running(*store))
-            && self.map.partitions.len() == logs.len()
-            && self
-                .map
-                .partitions
-                .iter()
-                .zip(&logs)
-                .all(|(configuration, logs)| !has_later_log(configuration, logs));
+        self.check_histories()?;
+        if self.map.partitions.is_empty() {
+            return Err(format!("no server or manager has a map of the partitions. {UNSTORED_MAP_ADVICE}"));
+        }
+        let has_stored_maps = !self.map.history.is_empty();
+        let is_map_recent = has_stored_maps
+            || self.reports.keys().any(|store| self.is_running(*store))
+                && (self.map.partitions.iter().zip(&self.collect_logs()?))
+                    .all(|(configuration, logs)| !has_later_log(configuration, logs));
         if let Some(name) = gone_servers.iter().find(|name| is_map_recent && !is_silent(name)) {
             return Err(format!("no server of the cluster has the address or id {name}"));
         }
-        let (answer_count, gone_count) = (self.reports.len(), gone_servers.len());
-        match server_count {
-            Some(expected_count) if answer_count + gone_count < *expected_count as usize => {
-                return Err(format!(
-                    "{answer_count} of {expected_count} servers have answered, and {gone_count} are declared gone. Start \
-                     the others with the new --managers, or name them in --gone"
-                ));
+        let has_answered =
+            |store: &StoreId| self.reports.get(store).is_some_and(|server| !server.history.is_damaged);
+        let (store_count, answer_count) = (
+            self.map.iter_current_stores().count(),
+            self.map.iter_current_stores().filter(has_answered).count(),
+        );
+        let cause = if !is_map_recent {
+            format!("no running server has the latest map, so servers may be missing. {UNSTORED_MAP_ADVICE}")
+        } else if gone_servers.len() >= 2 {
+            // Even a kept configuration may have been followed by one that only two gone servers knew.
+            let gone_count = gone_servers.len();
+            format!(
+                "the {gone_count} servers that are gone may have been the only members of a partition. Start one of them"
+            )
+        } else if has_stored_maps && 2 * answer_count <= store_count {
+            format!(
+                "only {answer_count} of {store_count} servers have answered with an intact log, so the others may have \
+                 stored a later map. Start them"
+            )
+        } else {
+            return Ok(());
+        };
+        match accept_data_loss {
+            true => Ok(()),
+            false => {
+                Err(format!("{cause}, or add --accept-data-loss, which loses the writes that only they have"))
             }
-            None if !is_map_recent && (!accept_data_loss || self.map.partitions.is_empty()) => {
-                return Err(format!(
-                    "{answer_count} servers have answered, but none has the latest map, so there may be more. Add \
-                     --servers with the number of servers in the cluster, including those that are gone"
-                ));
-            }
-            _ => {}
         }
-        self.check_lost_servers(is_map_recent)
     }
 
-    /// Fails if lost servers may have been the only members of a partition, unless `accept_data_loss` is set.
-    fn check_lost_servers(&self, is_map_recent: bool) -> Result<(), String> {
-        let (gone_count, accept_data_loss) = (self.options.gone_servers.len(), self.options.accept_data_loss);
-        // Even a kept configuration may have been followed by one that only two gone servers knew.
-        if gone_count >= 2 && !accept_data_loss {
-            return Err(format!(
-                "the {gone_count} servers that are gone may have been the only members of a partition. Start one of \
-                 them, or add --accept-data-loss, which loses the writes that only they have"
-            ));
+    /// Fails if a server's map, or this manager's, belongs to another history than the newest map.
+    fn check_histories(&self) -> Result<(), String> {
+        let (newest_servers, other_servers): (Vec<_>, Vec<_>) =
+            self.reports.values().partition(|server| self.map.contains_point(server.history.point));
+        let has_newest_manager = self.map.contains_point(self.manager_point);
+        if other_servers.is_empty() && has_newest_manager {
+            return Ok(());
         }
-        // Only a recent map shows whether the former store of a server that has lost its disk was a member.
-        let is_empty = |(store, server): &(&StoreId, &ServerReport)| {
-            !self.map.stores.contains_key(store)
-                && server.report.replicas.iter().all(|replica| replica.last_entry == EntryId::default())
+        let describe_side = |servers: &[&ServerReport], has_manager: bool| {
+            let addresses = servers.iter().map(|server| server.report.info.client_address.as_str());
+            join_addresses(has_manager.then_some("the managers").into_iter().chain(addresses))
         };
-        let empty_count = self.reports.iter().filter(is_empty).count();
-        if !is_map_recent && gone_count + empty_count >= 2 && !accept_data_loss {
-            return Err(format!(
-                "{gone_count} gone and {empty_count} empty servers may have been the only members of a partition. Start \
-                 one of them with its data, or add --accept-data-loss, which loses any writes that only they had"
-            ));
-        }
-        // Without the configuration that names the lost members, the logs of former members would count as the latest.
-        let shows_lost_members = is_map_recent
-            && self.map.partitions.iter().any(|configuration| self.map.has_lost_members(configuration));
-        if let Some(server) = self.reports.values().find(|server| server.report.has_lost_members)
-            && !shows_lost_members
-            && !accept_data_loss
-        {
-            return Err(format!(
-                "in the last map of server {}, a partition had fewer than two remaining members, so its logs may be \
-                 outdated. Add --accept-data-loss, which loses any writes that only removed, emptied or gone servers had",
-                server.report.info.client_address
-            ));
-        }
-        Ok(())
+        Err(format!(
+            "the disks have two histories, as after a rollback. One is on {}, and the other on {}. Choose one: stop the \
+             servers of the other and name them in --gone, and start its managers with empty directories",
+            describe_side(&newest_servers, has_newest_manager),
+            describe_side(&other_servers, !has_newest_manager)
+        ))
     }
 
     /// Returns a number above every revision, epoch and incarnation that the cluster may have used.
@@ -172,7 +172,7 @@ impl Evidence {
         let build_configuration =
             |(partition, logs): (usize, &Logs)| match self.find_kept_configuration(partition, logs) {
                 Some(configuration) => Ok(Configuration { epoch: Epoch(floor), ..configuration.clone() }),
-                None => self.build_configuration(self.map.partitions.get(partition), logs, floor),
+                None => self.build_configuration(&self.map.partitions[partition], logs, floor),
             };
         let partitions =
             self.collect_logs()?.iter().enumerate().map(build_configuration).collect::<Result<_, _>>()?;
@@ -189,21 +189,17 @@ impl Evidence {
     /// Returns a configuration whose members are the stores with the latest `logs`, all unverified.
     fn build_configuration(
         &self,
-        old: Option<&Configuration>,
+        old: &Configuration,
         logs: &Logs,
         floor: u64,
     ) -> Result<Configuration, String> {
         let replica_points = logs.iter().map(|(_, replica)| (replica.recovery_epoch, replica.committed));
-        let old_point = old.map(|configuration| (configuration.recovery_epoch, configuration.committed));
-        let (recovery_epoch, committed) = replica_points.chain(old_point).max().unwrap_or_default();
+        let (recovery_epoch, committed) = replica_points.fold((old.recovery_epoch, old.committed), Ord::max);
         // If a log may be missing, a store that the map shows as evicted proves nothing. It may be ahead of a member's old disk.
-        let is_evicted = |store: StoreId| {
-            old.is_some_and(|old| {
-                let may_lack_log = !self.options.gone_servers.is_empty()
-                    || old.iter_members().any(|member| !self.reports.contains_key(&member.store));
-                may_lack_log && !old.contains_store(store) && !has_later_log(old, logs)
-            })
-        };
+        let may_lack_log = !self.options.gone_servers.is_empty()
+            || old.iter_members().any(|member| !self.reports.contains_key(&member.store));
+        let is_evicted =
+            |store: StoreId| may_lack_log && !old.contains_store(store) && !has_later_log(old, logs);
         // Recovery accepts any two witnesses, so all but one must equal the latest log. A log that lacks a committed
         // entry was no member's, and incarnation 0 keeps it from being a witness. No process has the incarnation `floor`.
         let create_member = |(rank, &(store, replica)): (usize, &(StoreId, ReplicaSummary))| {
@@ -240,7 +236,7 @@ impl Evidence {
                 .collect(),
             targets: members.iter().map(|member| member.store).collect(),
             preferred_primary: None,
-            extensions: old.map(|configuration| configuration.extensions.clone()).unwrap_or_default(),
+            extensions: old.extensions.clone(),
             committed,
         })
     }
@@ -270,41 +266,15 @@ impl Evidence {
 
     /// Returns the logs of each partition.
     fn collect_logs(&self) -> Result<Vec<Logs>, String> {
-        let replicas = || {
-            let servers = self.reports.iter();
-            servers
-                .flat_map(|(store, server)| server.report.replicas.iter().map(|replica| (*store, *replica)))
-        };
-        let min_count =
-            replicas().map(|(_, replica)| replica.partition.0.saturating_add(1)).max().unwrap_or(1);
-        let partition_count = match (self.map.get_partition_count(), self.options.partition_count) {
-            (0, None) => {
-                return Err(format!(
-                    "no server has a map, so add --partition-count and --servers. The logs that were found belong to a \
-                     cluster of at least {min_count} partitions"
-                ));
-            }
-            (0, Some(count)) | (count, None) => count,
-            (count, Some(expected_count)) if count == expected_count => count,
-            (count, Some(expected_count)) => {
-                return Err(format!("the cluster has {count} partitions, not {expected_count}"));
-            }
-        };
-        if !(min_count..=SLOT_COUNT).contains(&partition_count) {
-            return Err(format!(
-                "the partition count {partition_count} is not from {min_count}, which the logs show, to {SLOT_COUNT}"
-            ));
-        }
-        // Another count assigns every key to another partition.
-        if self.map.partitions.is_empty() && partition_count > min_count && !self.options.accept_data_loss {
-            return Err(format!(
-                "no server has a log of partition {min_count} or above. If the cluster has {partition_count} partitions, \
-                 start their servers, or add --accept-data-loss"
-            ));
-        }
-        let mut logs = vec![Logs::new(); partition_count as usize];
-        for (store, replica) in replicas() {
-            let logs = &mut logs[replica.partition];
+        let mut logs = vec![Logs::new(); self.map.partitions.len()];
+        let servers = self.reports.iter();
+        for (store, replica) in servers
+            .flat_map(|(store, server)| server.report.replicas.iter().map(|replica| (*store, *replica)))
+        {
+            let partition = replica.partition;
+            let logs = logs.get_mut(partition.to_index()).ok_or_else(|| {
+                format!("store {store} has a log of partition {partition}, which the map lacks")
+            })?;
             if logs.last().is_none_or(|(previous_store, _)| *previous_store != store) {
                 logs.push((store, replica));
             }

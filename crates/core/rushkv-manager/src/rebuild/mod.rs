@@ -75,7 +75,13 @@ impl Survey {
             advanced_at: now,
             next_request_at: now,
             addresses: BTreeMap::new(),
-            evidence: Evidence { options, versions: map.get_versions(), map, reports: BTreeMap::new() },
+            evidence: Evidence {
+                options,
+                versions: map.get_versions(),
+                manager_point: map.get_point(),
+                map,
+                reports: BTreeMap::new(),
+            },
         }
     }
 
@@ -103,6 +109,7 @@ impl Survey {
             return;
         }
         let Ok(versions) = ClusterVersions::read_from(&report.extensions) else { return };
+        let Ok(history) = report.extensions.get().map(Option::unwrap_or_default) else { return };
         self.evidence.versions = self.evidence.versions.merge_with(versions);
         let mut report = report.as_ref().clone();
         if let Some(mut map) = report.map.take().filter(|map| map.revision > self.evidence.map.revision) {
@@ -121,7 +128,7 @@ impl Survey {
         }
         self.evidence.reports.insert(
             store,
-            ServerReport { member: message.sender, map_revision: message.map_revision, report },
+            ServerReport { member: message.sender, map_revision: message.map_revision, history, report },
         );
     }
 

@@ -308,7 +308,7 @@ fn sole_manager_with_an_old_disk_does_not_act_until_overridden() {
     let epoch = advance_epoch(&mut cluster);
     cluster.start_manager_with_disk(0, old_disk);
     cluster.run_for(2_000);
-    assert_error(cluster.run_admin(&AdminRequest::Status), "older than");
+    assert_error(cluster.run_admin(&AdminRequest::Status), "lack changes that these servers have stored");
     assert!(matches!(
         cluster.run_admin(&AdminRequest::RecoverManagers(RebuildOptions::default())),
         AdminReply::Done { .. }

@@ -13,6 +13,7 @@ use rushkv_types::control::{
 };
 use rushkv_types::driver::{ConnectionId, Event, FrameLane, Host, Job, JobLane, Node};
 use rushkv_types::frame::{FrameKind, encode_frame, split_frame, take_value};
+use rushkv_types::history::HistoryReport;
 use rushkv_types::storage::Storage;
 use rushkv_types::survey::SurveyReport;
 use rushkv_types::{
@@ -103,6 +104,12 @@ pub struct ServerNode {
     next_report_at: Instant,
     boot_id: u64,
     next_heartbeat_at: Instant,
+}
+
+impl ServerNode {
+    fn build_history_report(&self) -> HistoryReport {
+        HistoryReport { point: self.map.get_point(), stored_revision: self.map.revision, is_damaged: false }
+    }
 }
 
 pub struct Cluster {
@@ -414,12 +421,15 @@ impl Cluster {
                 self.admin_replies.entry(request_id).or_insert(serde_json::from_str(&body).unwrap());
             }
             ManagerReply::Survey(request) => {
+                let map = (server.map.revision > request.map_revision).then(|| server.map.clone());
+                let extensions = map.as_ref().map(ClusterMap::collect_extensions).unwrap_or_default();
                 let report = SurveyReport {
                     survey_id: request.survey_id,
                     boot_id: server.boot_id,
                     info: build_store_info(index),
                     has_promised: request.min_revision.is_some(),
-                    map: (server.map.revision > request.map_revision).then(|| server.map.clone()),
+                    map,
+                    extensions: extensions.with(&server.build_history_report()),
                     ..SurveyReport::default()
                 };
                 self.surveyed_map_count += usize::from(report.map.is_some());
@@ -474,7 +484,7 @@ impl Cluster {
             positions: positions.filter(|_| !server.withholds_positions).collect(),
             positions_revision: if server.withholds_positions { 0 } else { server.map.revision },
             is_unfit: server.is_unfit,
-            extensions: SERVER_VERSIONS.build_extensions(),
+            extensions: SERVER_VERSIONS.build_extensions().with(&server.build_history_report()),
             ..Heartbeat::default()
         };
         let info = build_store_info(index);

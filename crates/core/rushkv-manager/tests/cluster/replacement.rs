@@ -186,6 +186,8 @@ fn damaged_last_batches_of_a_majority_lose_no_committed_change() {
         }
         lagging.iter().for_each(|&index| cluster.managers[index].is_isolated = false);
         indexes.iter().for_each(|&index| cluster.start_manager(index));
+        cluster.wait_until(5_000, "all managers vote", |cluster| cluster.count_voters() == manager_count);
+        cluster.servers.iter_mut().for_each(|server| server.is_stopped = false);
         wait_for_voters(&mut cluster, manager_count);
         assert_eq!(cluster.get_configuration(PartitionId(0)).epoch, epoch);
     }
@@ -312,7 +314,7 @@ fn restarted_server_that_does_not_list_the_leader_registers() {
     let mut cluster = Cluster::create(9, 3, 3, 4);
     cluster.restart_server(0);
     cluster.servers[0].unlisted_manager = cluster.find_leader();
-    cluster.wait_until(1_000, "the server registers", |cluster| cluster.servers[0].member.incarnation == 2);
+    cluster.wait_until(1_000, "the server registers", |cluster| cluster.servers[0].member.incarnation > 1);
 }
 
 #[test]

@@ -47,7 +47,8 @@ impl ReplicaState {
     pub fn get_snapshot_entry(&self, context: &Context) -> Option<EntryId> {
         // A checkpoint that failed may still have reached the engine, which is then ahead of `applied_version`.
         let get_applied = || self.log.get_id(self.applied_version).expect("the applied entry is in the log");
-        (context.health.failure.is_none() && self.log_start.is_none()).then(get_applied)
+        (context.health.failure.is_none() && self.log_start.is_none() && self.divergence.is_none())
+            .then(get_applied)
     }
 }
 

@@ -216,6 +216,7 @@ fn get_fitness(state: &ReplicaState, context: &Context) -> Fitness {
     let health = &context.health;
     match health.unfit_since {
         _ if state.is_log_replica() => Fitness::LogReplica,
+        _ if state.divergence.is_some() => Fitness::Unfit,
         None => Fitness::Fit,
         Some(_) if health.is_stopping || health.failure.is_some() => Fitness::Unfit,
         Some(since) if context.get_run_time() - since >= context.settings.timeouts.takeover_delay => {

@@ -78,6 +78,10 @@ pub(crate) enum Message<'a> {
     },
     /// See [`rushkv_clock::WallClock::get_disputed_time`]. It concerns no partition.
     DisputedTime(WallTime),
+    /// The follower's digest at `version` differs from those of two members that agree.
+    DigestMismatch {
+        version: Version,
+    },
 }
 
 /// A follower's progress.

@@ -54,7 +54,8 @@ impl Primary {
         }
         tracing::debug!(partition = state.partition.0, version = synced_version.0, "reconciled");
         state.set_commit_version(context, synced_version);
-        (self.is_reconciled, self.is_serving) = (true, state.log_start.is_none());
+        (self.is_reconciled, self.is_serving) =
+            (true, state.log_start.is_none() && state.divergence.is_none());
         if self.is_serving {
             state.cache = None;
             context.notify_server(Notification::Promoted(state.describe_entries(synced_version)));

@@ -81,13 +81,7 @@ impl Replica {
                         verification: None,
                     });
                 }
-                if primary.is_serving {
-                    let last_entry = state.log.get_last();
-                    state.unresolved_entry =
-                        (last_entry.version > state.commit_version).then_some(last_entry);
-                    context.notify_server(Notification::Demoted(state.partition));
-                }
-                context.manager.request_report();
+                primary.stop_serving(state, context);
             }
             Role::Follower(follower) => {
                 if has_new_primary {
@@ -108,6 +102,16 @@ impl Replica {
 }
 
 impl Primary {
+    /// Closes the partition for the rest of this tenure.
+    pub fn stop_serving(&mut self, state: &mut ReplicaState, context: &mut Context) {
+        if std::mem::take(&mut self.is_serving) {
+            let last_entry = state.log.get_last();
+            state.unresolved_entry = (last_entry.version > state.commit_version).then_some(last_entry);
+            context.notify_server(Notification::Demoted(state.partition));
+        }
+        context.manager.request_report();
+    }
+
     fn start_tenure(state: &mut ReplicaState, context: &mut Context, configuration: &Configuration) -> Self {
         let (partition, recovery_epoch) = (state.partition, configuration.recovery_epoch);
         // This log is the partition's history from here on, which repairs no differing data.

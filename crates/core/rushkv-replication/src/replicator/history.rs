@@ -2,13 +2,15 @@
 //!
 //! The server stores its map, reports its point to the managers, and accepts only maps that continue it. If the managers'
 //! history lacks that point, the logs may hold other entries under the same epochs and versions. The server then takes no
-//! part in replication.
+//! part in replication until its replicas are superseded, after which it joins like a store with a damaged log.
 
 use rushkv_types::driver::Host;
 use rushkv_types::history::{HistoryPoint, HistoryReport};
-use rushkv_types::{ClusterMap, FeatureVersion, MapDelta, PartitionId, StoreRecord};
+use rushkv_types::{ClusterMap, MapDelta, PartitionId, StoreRecord};
 
 use super::Replicator;
+use crate::storage::catalog::UNKNOWN_INCARNATION;
+use crate::storage::checkpoint_schedule::Stage;
 
 impl Replicator {
     /// Returns the latest map of this store. After a restart it is the stored one, on which no replica acts.
@@ -16,7 +18,8 @@ impl Replicator {
         self.context.log.map.select_latest(&self.context.map)
     }
 
-    pub(super) fn build_history_report(&self) -> HistoryReport {
+    /// Returns what this server tells the managers about its map.
+    pub fn build_history_report(&self) -> HistoryReport {
         HistoryReport {
             point: self.get_latest_map().get_point(),
             stored_revision: self.context.log.map.get_synced_revision(),
@@ -32,7 +35,7 @@ impl Replicator {
     /// Stores the map, in which `stores` and `partitions` have changed. Call it before any replica acts on them.
     pub(super) fn store_map(&mut self, stores: Vec<StoreRecord>, partitions: &[PartitionId]) {
         let context = &mut self.context;
-        if context.get_feature_version() < FeatureVersion::V1 || context.map.history.is_empty() {
+        if !context.checkpoint.versions.has_extensible_storage() {
             return;
         }
         context.log.map.record_changes(&context.map, stores, partitions);
@@ -62,16 +65,28 @@ impl Replicator {
     }
 
     /// Processes the managers' finding that their history lacks `point`.
-    pub(super) fn handle_fork(&mut self, host: &mut dyn Host, point: HistoryPoint, _may_rejoin: bool) {
+    pub(super) fn handle_fork(&mut self, host: &mut dyn Host, point: HistoryPoint, may_rejoin: bool) {
         if point.revision == 0 || !self.get_latest_map().contains_point(point) {
             return;
         }
         host.count_event("replication_fork_detected");
         if self.context.map.revision > 0 {
-            host.stop_node(Err(format!(
+            return host.stop_node(Err(format!(
                 "the managers' history lacks revision {} of this server's map, as after a rollback; start the server again",
                 point.revision
             )));
+        }
+        if !may_rejoin || !self.context.can_supersede_replicas() {
+            return;
+        }
+        // The managers repeat the message, and the stored map keeps the store out until a checkpoint has marked it.
+        let checkpoint = &self.context.checkpoint;
+        if self.has_history() || checkpoint.first_intact_incarnation != UNKNOWN_INCARNATION {
+            tracing::error!(?point, "the managers' history lacks the stored map; superseding all replicas");
+            self.supersede_all_replicas();
+        } else if !checkpoint.is_requested && matches!(checkpoint.stage, Stage::Idle) {
+            host.count_event("replication_history_abandoned");
+            self.context.log.map.abandon_history();
         }
     }
 }

@@ -1,11 +1,10 @@
-//! Remembers what a start has found wrong with the log, until no configuration relies on that log. Also remembers
-//! that a partition has lost its members, which a rebuild of the managers without a map could not otherwise detect.
+//! Remembers what a start has found wrong with the log, until no configuration relies on that log.
 //!
 //! An empty file keeps each fact across further restarts, which find a valid log.
 
+use rushkv_types::Configuration;
 use rushkv_types::driver::JobLane;
 use rushkv_types::storage::{Disk, StorageResult};
-use rushkv_types::{Configuration, PartitionId};
 
 use crate::jobs::Completion;
 use crate::protocol::context::Context;
@@ -15,7 +14,6 @@ use crate::storage::superseded::SUPERSEDED_MARKER;
 
 const DROPPED_TAIL_MARKER: &str = "dropped-tail";
 const LOST_RECORDS_MARKER: &str = "lost-records";
-const LOST_MEMBERS_MARKER: &str = "lost-members";
 
 /// The reasons why the log may lack entries that were acknowledged before this process started.
 pub(crate) struct LogMarkers {
@@ -25,8 +23,6 @@ pub(crate) struct LogMarkers {
     pub has_lost_records: bool,
     /// The store has a superseded replica that is not just an unconfirmed tail.
     has_superseded_replicas: bool,
-    /// In the latest map, some partition has fewer than two remaining members.
-    pub has_lost_members: bool,
 }
 
 impl LogMarkers {
@@ -47,22 +43,7 @@ impl LogMarkers {
             has_dropped_tail: open_marker(DROPPED_TAIL_MARKER, recovered.has_dropped_tail)?,
             has_lost_records: open_marker(LOST_RECORDS_MARKER, is_damaged)?,
             has_superseded_replicas: open_marker(SUPERSEDED_MARKER, false)?,
-            has_lost_members: open_marker(LOST_MEMBERS_MARKER, false)?,
         })
-    }
-
-    /// Updates `has_lost_members` from the map. `changed_partitions` is `None` if any partition may have lost a member.
-    pub fn update_lost_members(&mut self, context: &mut Context, changed_partitions: Option<&[PartitionId]>) {
-        let map = &context.map;
-        let has_lost_members = match changed_partitions.filter(|_| !self.has_lost_members) {
-            Some(partitions) => {
-                partitions.iter().any(|&partition| map.has_lost_members(&map.partitions[partition]))
-            }
-            None => map.partitions.iter().any(|configuration| map.has_lost_members(configuration)),
-        };
-        if std::mem::replace(&mut self.has_lost_members, has_lost_members) != has_lost_members {
-            store_marker(context, LOST_MEMBERS_MARKER, has_lost_members);
-        }
     }
 
     /// Creates or removes [`SUPERSEDED_MARKER`], to match the stored superseded replicas.

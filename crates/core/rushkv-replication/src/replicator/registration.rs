@@ -37,16 +37,11 @@ impl Replicator {
         self.log_markers.has_dropped_tail
     }
 
-    /// Returns [`rushkv_types::survey::SurveyReport::has_lost_members`].
-    pub fn has_lost_members(&self) -> bool {
-        self.log_markers.has_lost_members
-    }
-
     pub(crate) fn is_registered(&self) -> bool {
         self.context.member.incarnation != 0
     }
 
-    fn has_history(&self) -> bool {
+    pub(super) fn has_history(&self) -> bool {
         self.replicas.iter().any(|replica| replica.state.log.get_last().version > Version::NONE)
     }
 
@@ -177,10 +172,6 @@ impl Replicator {
         let has_history = !self.is_registered() && self.has_history();
         let context = &mut self.context;
         let has_store_changes = !delta.stores.is_empty();
-        let has_lost_store = delta
-            .stores
-            .iter()
-            .any(|record| matches!(record.state, StoreState::Removed | StoreState::Replaced));
         if delta.base_revision > context.map.revision {
             context.count_event("replication_map_gap");
             context.manager.request_contact();
@@ -222,10 +213,6 @@ impl Replicator {
                 )));
             }
             _ => {}
-        }
-        if context.member.incarnation != 0 {
-            let changed_partitions = (was_registered && !has_lost_store).then_some(&partitions[..]);
-            self.log_markers.update_lost_members(context, changed_partitions);
         }
         self.adopt_versions(self.context.map.get_versions());
         self.store_map(changed_stores, &partitions);

@@ -62,7 +62,7 @@ impl Replicator {
             has_manager: context.is_manager_responsive() && context.manager.window.get_latest().is_some(),
             map,
             replicas: replicas.collect(),
-            has_lost_members: self.has_lost_members(),
+            has_lost_members: false,
             extensions,
         };
         let message = ToManager {

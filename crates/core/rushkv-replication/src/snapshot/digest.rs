@@ -38,6 +38,20 @@ pub(crate) struct Comparison {
     pub digests: Vec<(StoreId, u64)>,
     pub started_at: RunTime,
     pub next_request_at: RunTime,
+    /// The comparison has ended, and continues until this backup, whose digest differs, is no longer a member.
+    pub diverged_store: Option<StoreId>,
+}
+
+impl Comparison {
+    /// Returns the only store whose digest differs, if at least two others agree.
+    pub fn find_diverged_store(&self) -> Option<StoreId> {
+        let is_outlier = |&&(store, digest): &&(StoreId, u64)| {
+            let others: Vec<_> =
+                self.digests.iter().filter(|other| other.0 != store).map(|other| other.1).collect();
+            others.len() >= 2 && others.iter().all(|&other| other == others[0] && other != digest)
+        };
+        self.digests.iter().find(is_outlier).map(|outlier| outlier.0)
+    }
 }
 
 pub(crate) fn compute_digest(

@@ -122,6 +122,11 @@ impl StoredMap {
         self.recovered.as_ref().filter(|recovered| recovered.revision > map.revision).unwrap_or(map)
     }
 
+    /// Makes the next change replace the stored map, which belongs to an abandoned history.
+    pub fn abandon_history(&mut self) {
+        (self.recovered, self.revision, self.synced_revision) = (Some(ClusterMap::default()), 0, 0);
+    }
+
     /// Stores `map`, in which `stores` and `partitions` have changed since the previous call.
     pub fn record_changes(&mut self, map: &ClusterMap, stores: Vec<StoreRecord>, partitions: &[PartitionId]) {
         let delta = match self.recovered.take() {

@@ -89,6 +89,8 @@ pub struct Clients {
     /// The load clients, the polling clients if the plan has any, and the auditor.
     clients: Vec<Client>,
     first_endpoint: Endpoint,
+    /// The connections up to this one belong to clients that these have replaced.
+    last_foreign_connection: ConnectionId,
     load: Load,
     partition_count: u32,
     completions: Vec<Completion>,
@@ -168,6 +170,7 @@ impl Clients {
         Self {
             clients: (0..client_count).map(create_client).collect(),
             first_endpoint,
+            last_foreign_connection: world.get_last_connection(),
             load: plan.load.clone(),
             partition_count,
             completions: Vec::new(),
@@ -239,6 +242,9 @@ impl Clients {
         connection: ConnectionId,
         event: StreamEvent,
     ) -> Result<(), Violation> {
+        if connection <= self.last_foreign_connection {
+            return Ok(());
+        }
         let index = endpoint - self.first_endpoint;
         world.trace.enter_endpoint(world.now, endpoint);
         self.clients[index].session.handle_stream(world, connection, event, &mut self.completions)?;

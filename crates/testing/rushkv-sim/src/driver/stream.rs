@@ -114,6 +114,11 @@ impl World {
         self.next_connection
     }
 
+    /// Returns the id of the latest connection, or 0.
+    pub fn get_last_connection(&self) -> ConnectionId {
+        self.next_connection
+    }
+
     /// Sends bytes from the client.
     pub fn write_to_server(&mut self, id: ConnectionId, bytes: &[u8]) {
         self.send_bytes(id, Direction::ToServer, self.now, bytes.to_vec());

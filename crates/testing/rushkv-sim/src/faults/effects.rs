@@ -311,7 +311,7 @@ impl Injector {
         }
     }
 
-    fn begin_outage(
+    pub(crate) fn begin_outage(
         &mut self,
         scope: &mut Scope<'_>,
         machine: Endpoint,

@@ -5,6 +5,7 @@
 
 mod effects;
 mod policy;
+mod server_quorum;
 mod supervisor;
 mod targets;
 

@@ -154,6 +154,10 @@ impl Injector {
 
     /// Returns whether `partition` must serve while the current outages last.
     pub fn is_recoverable(&self, scope: &Scope<'_>, partition: PartitionId) -> bool {
+        self.has_enough_members(scope, partition) && !self.lacks_server_quorum(scope, partition)
+    }
+
+    fn has_enough_members(&self, scope: &Scope<'_>, partition: PartitionId) -> bool {
         let (world, cluster) = (&*scope.world, &*scope.cluster);
         let is_available = |machine: &Endpoint| {
             !self.unavailable_machines.contains(machine)

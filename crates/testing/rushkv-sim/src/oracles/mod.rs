@@ -3,6 +3,7 @@
 //! They report a protocol bug at the step that causes it, even if no client happens to observe it.
 
 mod backup_reads;
+mod departures;
 mod durability;
 mod fenced_writes;
 mod reference;
@@ -10,6 +11,7 @@ mod reference;
 use std::collections::BTreeMap;
 
 use backup_reads::CommitTimes;
+use departures::Departures;
 pub use fenced_writes::FencedWrites;
 pub use reference::CommittedEntry;
 use reference::ReferenceLog;
@@ -108,8 +110,11 @@ pub struct Oracles {
     map_hashes: BTreeMap<u64, u64>,
     /// The latest checked revision of each manager.
     manager_revisions: Vec<u64>,
+    departures: Departures,
     /// A test has exceeded the fault model, so the replicas may contradict the reference.
     pub ignores_replicas: bool,
+    /// The server whose disk has an abandoned history, until it registers.
+    pub forked_machine: Option<Endpoint>,
 }
 
 impl Oracles {
@@ -140,7 +145,18 @@ impl Oracles {
             map_hashes: BTreeMap::new(),
             manager_revisions: vec![0; machine_count],
             ignores_replicas: false,
+            forked_machine: None,
+            departures: Departures::default(),
         }
+    }
+
+    /// Returns the checks for a cluster whose nodes all restart from their current disks.
+    pub fn copy_commits(&self, plan: &Plan, machine_count: usize) -> Self {
+        let mut copy = Self::new(plan, machine_count);
+        for (record, PartitionRecord { reference, .. }) in copy.partitions.iter_mut().zip(&self.partitions) {
+            record.reference = reference.copy_prefix(reference.get_last_entry().version);
+        }
+        copy
     }
 
     /// Returns the committed log of `partition`.
@@ -171,7 +187,9 @@ impl Oracles {
         let Some(replicator) = cluster.get_replicator(machine) else {
             return self.check_manager(world, cluster, machine);
         };
-        if self.ignores_replicas {
+        self.departures.record_server(replicator);
+        self.forked_machine.take_if(|forked| *forked == machine && replicator.get_member().incarnation > 0);
+        if self.ignores_replicas || self.forked_machine == Some(machine) {
             return Ok(());
         }
         let watched = self.watch_list.as_ref().map(|list| &list.partitions_by_machine[machine]);
@@ -216,6 +234,9 @@ impl Oracles {
         }
         let map = map.clone();
         let old_map = std::mem::replace(&mut cluster.map, map);
+        (self.departures.check_change(&old_map, &cluster.map)).map_err(|(partition, message)| {
+            Violation::new(ViolationKind::Configuration, Some(partition), message)
+        })?;
         for (partition, configuration) in cluster.map.iter_configurations() {
             let old = old_map.find_configuration(partition);
             if old == Some(configuration) {

@@ -5,7 +5,7 @@ use rushkv_manager::admin::{AdminReply, AdminRequest};
 use rushkv_replication::ReplicaStatus;
 use rushkv_sim::Simulation;
 use rushkv_sim::driver::{Endpoint, Hardware, LinkEffect, LinkRule, MICROSECOND, MILLISECOND, SECOND, Time};
-use rushkv_sim::plan::{Fault, FaultKind, Load, Plan, StopKind, Target, Topology, Tuning};
+use rushkv_sim::plan::{Fault, FaultKind, Load, Plan, Rollback, StopKind, Target, Topology, Tuning};
 use rushkv_sim::report::Violation;
 use rushkv_sim::swarm::draw_plan;
 use rushkv_sim::trace::{Recorder, Recording};
@@ -99,6 +99,7 @@ fn create_plan(seed: u64) -> Plan {
         tuning,
         load,
         has_upgrade: false,
+        rollback: None,
         lost_partition: Some(PartitionId(0)),
         faults: Vec::new(),
         outages: Vec::new(),
@@ -284,6 +285,11 @@ impl Script {
         self.wait_until(|script| {
             script.simulation.cluster.get_servers().all(|server| script.is_verified_member(server))
         });
+    }
+
+    /// Returns the nodes of `rollback` to earlier disks, and waits until the cluster serves.
+    pub fn run_rollback_phase(&mut self, rollback: Rollback) {
+        expect_no_violation(self.simulation.run_rollback_phase(&self.plan, rollback));
     }
 
     /// Sends `command` from the auditor, a native client, and returns the index of the operation.

@@ -17,6 +17,7 @@ mod fences;
 mod flow_control;
 mod forwarding;
 mod harness;
+mod histories;
 mod isolation;
 mod large_writes;
 mod late_writes;

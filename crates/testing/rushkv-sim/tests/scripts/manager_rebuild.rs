@@ -11,12 +11,12 @@ use rushkv_types::frame::{FrameKind, split_frame, take_value};
 use crate::harness::{CRASH, MANAGERS, POWER_LOSS, Script, run_adjusted_script, run_script};
 use crate::rollback::{damage_value, expect_refusal};
 
-fn use_four_servers(plan: &mut Plan) {
+pub fn use_four_servers(plan: &mut Plan) {
     plan.topology.server_count = 4;
 }
 
 /// Restarts the managers on `disks`, and returns their previous disks.
-fn swap_manager_disks(script: &mut Script, mut disks: [Device; 3]) -> [Device; 3] {
+pub fn swap_manager_disks(script: &mut Script, mut disks: [Device; 3]) -> [Device; 3] {
     script.inject_fault(&MANAGERS, POWER_LOSS, 50);
     for (machine, disk) in MANAGERS.into_iter().zip(&mut disks) {
         std::mem::swap(&mut script.simulation.world.machines[machine].device, disk);
@@ -24,7 +24,7 @@ fn swap_manager_disks(script: &mut Script, mut disks: [Device; 3]) -> [Device; 3
     disks
 }
 
-fn copy_manager_disks(script: &mut Script) -> [Device; 3] {
+pub fn copy_manager_disks(script: &mut Script) -> [Device; 3] {
     MANAGERS.map(|machine| script.simulation.world.machines[machine].device.create_durable_image())
 }
 
@@ -32,7 +32,7 @@ pub fn erase_managers(script: &mut Script) -> [Device; 3] {
     swap_manager_disks(script, Default::default())
 }
 
-fn restart_all_servers(script: &mut Script) {
+pub fn restart_all_servers(script: &mut Script) {
     let servers: Vec<_> = script.simulation.cluster.get_servers().collect();
     script.inject_fault(&servers, POWER_LOSS, 50);
     script.run_for(300);
@@ -56,14 +56,9 @@ pub fn request_rebuild(
 }
 
 #[track_caller]
-fn assert_refused(script: &mut Script, gateway: Endpoint, options: RebuildOptions, expected_text: &str) {
+pub fn assert_refused(script: &mut Script, gateway: Endpoint, options: RebuildOptions, expected_text: &str) {
     let message = request_rebuild(script, gateway, options).unwrap_err();
     assert!(message.contains(expected_text), "{message}");
-}
-
-fn declare_size(server_count: u32, partition_count: u32) -> RebuildOptions {
-    let (server_count, partition_count) = (Some(server_count), Some(partition_count));
-    RebuildOptions { server_count, partition_count, ..RebuildOptions::default() }
 }
 
 pub fn declare_gone(script: &Script, machines: &[Endpoint]) -> RebuildOptions {
@@ -93,18 +88,17 @@ fn running_servers_keep_their_roles_and_serve_throughout() {
 }
 
 #[test]
-fn restarted_servers_need_the_size_of_the_cluster() {
+fn restarted_servers_know_the_size_of_the_cluster() {
     run_adjusted_script(use_four_servers, |script| {
         script.execute_command("SET {s}:key acknowledged");
         let [gateway, late, _] = script.get_members();
         erase_managers(script);
-        script.inject_fault(&[late], POWER_LOSS, 14_000);
+        script.inject_fault(&[late], POWER_LOSS, 9_000);
         restart_all_servers(script);
-        assert_refused(script, gateway, RebuildOptions::default(), "add --partition-count and --servers");
-        assert_refused(script, gateway, declare_size(3, 2), "no server has a log of partition 1");
-        assert_refused(script, gateway, declare_size(4, 1), "3 of 4 servers have answered");
+        let address = script.simulation.world.machines[late].client_address.clone();
+        assert_refused(script, gateway, RebuildOptions::default(), &format!("have not answered: {address}."));
         script.wait_until(|script| script.simulation.cluster.get_replicator(late).is_some());
-        request_rebuild(script, gateway, declare_size(4, 1)).unwrap();
+        request_rebuild(script, gateway, RebuildOptions::default()).unwrap();
         assert_eq!(script.execute_command("GET {s}:key"), "acknowledged");
     });
 }
@@ -141,8 +135,7 @@ fn primary_that_missed_its_replacement_does_not_return() {
         erase_managers(script);
         script.inject_fault(&[first, second], POWER_LOSS, 100);
         script.run_for(1_600);
-        assert_refused(script, primary, RebuildOptions::default(), "none has the latest map");
-        request_rebuild(script, primary, declare_size(3, 1)).unwrap();
+        request_rebuild(script, primary, RebuildOptions::default()).unwrap();
         assert_eq!(script.execute_command("GET {s}:key"), "acknowledged");
     });
 }
@@ -202,7 +195,7 @@ fn former_managers_do_not_act_even_after_all_servers_have_restarted() {
             let mut replicators = cluster.get_servers().filter_map(|server| cluster.get_replicator(server));
             replicators.all(|replicator| replicator.get_map().revision == 0)
         });
-        request_rebuild(script, gateway, declare_size(3, 1)).unwrap();
+        request_rebuild(script, gateway, RebuildOptions::default()).unwrap();
         assert!(script.get_configuration().epoch > first_epoch + (1 << 29));
         assert_eq!(script.execute_command("GET {s}:key"), "acknowledged");
     });
@@ -218,21 +211,9 @@ fn managers_whose_disks_are_older_than_the_logs_of_restarted_servers_do_not_act(
         swap_manager_disks(script, images);
         restart_all_servers(script);
         script.run_for(5_000);
-        request_rebuild(script, primary, declare_size(3, 1)).unwrap();
+        request_rebuild(script, primary, RebuildOptions::default()).unwrap();
         assert_eq!(script.execute_command("GET {s}:key"), "acknowledged");
     });
-}
-
-#[test]
-#[should_panic(expected = "has another map at revision")]
-fn known_issue_outdated_managers_act_while_the_later_logs_are_down() {
-    let mut script = Script::start_cluster(1, use_four_servers);
-    let images = copy_manager_disks(&mut script);
-    let [_, primary, backup] = write_after_evictions(&mut script);
-    script.inject_fault(&[primary, backup], CRASH, 600_000);
-    swap_manager_disks(&mut script, images);
-    script.run_for(10_000);
-    assert_ne!(script.execute_command("GET {s}:key"), "nil", "former members serve");
 }
 
 #[test]
@@ -276,12 +257,23 @@ fn logs_that_were_known_to_be_damaged_are_no_witnesses_after_a_rebuild() {
     script.run_for(2_000);
     erase_managers(&mut script);
     let options = declare_gone(&script, &[primary]);
-    request_rebuild(&mut script, first, options).unwrap();
+    assert_refused(
+        &mut script,
+        first,
+        options.clone(),
+        "only 0 of 3 servers have answered with an intact log",
+    );
+    request_rebuild(&mut script, first, RebuildOptions { accept_data_loss: true, ..options }).unwrap();
     let problem = expect_refusal(&mut script);
     assert!(problem.contains("are damaged"), "{problem}");
     // A further rebuild keeps the members of the first.
     erase_managers(&mut script);
-    request_rebuild(&mut script, first, RebuildOptions::default()).unwrap();
+    request_rebuild(
+        &mut script,
+        first,
+        RebuildOptions { accept_data_loss: true, ..RebuildOptions::default() },
+    )
+    .unwrap();
     let problem = expect_refusal(&mut script);
     assert!(problem.contains("are damaged"), "{problem}");
 }
@@ -312,26 +304,22 @@ fn store_that_a_rebuild_has_left_out_does_not_register() {
     script.inject_fault(&[gone], POWER_LOSS, 8_000);
     erase_managers(&mut script);
     restart_all_servers(&mut script);
-    let options =
-        RebuildOptions { gone_servers: declare_gone(&script, &[gone]).gone_servers, ..declare_size(4, 1) };
-    // The spare server has no log, like one that has lost its disk.
-    let options = RebuildOptions { accept_data_loss: true, ..options };
+    let options = declare_gone(&script, &[gone]);
     let message = request_rebuild(&mut script, gateway, options).unwrap();
     assert!(message.contains("0 of 1 partitions kept their primary"), "{message}");
     let violation = script.simulation.run_until(script.simulation.world.now + 10 * SECOND).unwrap_err();
-    assert!(violation.to_string().contains("in which it took no part"), "{violation}");
+    assert!(violation.to_string().contains("was removed from the cluster"), "{violation}");
 }
 
 #[test]
-fn rebuild_without_a_map_needs_no_acceptance_of_data_loss_for_one_gone_server() {
+fn rebuild_from_restarted_servers_needs_no_acceptance_of_data_loss_for_one_gone_server() {
     let mut script = Script::start_cluster(1, |_| {});
     let [gone, gateway, _] = script.get_members();
     assert_eq!(script.execute_command("SET {s}:key acknowledged"), "OK");
     erase_managers(&mut script);
     script.inject_fault(&[gone], POWER_LOSS, 600_000);
     restart_all_servers(&mut script);
-    let options =
-        RebuildOptions { gone_servers: declare_gone(&script, &[gone]).gone_servers, ..declare_size(3, 1) };
+    let options = declare_gone(&script, &[gone]);
     request_rebuild(&mut script, gateway, options).unwrap();
     script.run_for(5_000);
     assert_eq!(script.execute_command("GET {s}:key"), "acknowledged");
@@ -366,7 +354,7 @@ fn rebuild_amid_random_faults_loses_no_write() {
         let is_rebuilt = (0..10).any(|_| {
             (0..random.draw_below(3)).for_each(|_| inject_random_fault(&mut script, &mut random));
             let gateway = MANAGERS.len() + random.draw_below(4) as usize;
-            let result = request_rebuild(&mut script, gateway, declare_size(4, 1));
+            let result = request_rebuild(&mut script, gateway, RebuildOptions::default());
             result.unwrap_or_else(|message| message).contains("rebuilt")
         });
         assert!(is_rebuilt);
@@ -394,7 +382,7 @@ fn unregistered_process_is_not_the_member_that_a_rebuild_lists_without_an_incarn
                 frame.clear();
             }
         }));
-        request_rebuild(script, primary, declare_size(3, 1)).unwrap();
+        request_rebuild(script, primary, RebuildOptions::default()).unwrap();
         script.run_for(2_000);
         assert!(script.get_configuration().backups.iter().any(|member| member.incarnation == 0));
         let session = script.open_session(evicted);
@@ -405,8 +393,7 @@ fn unregistered_process_is_not_the_member_that_a_rebuild_lists_without_an_incarn
 }
 
 #[test]
-#[should_panic(expected = "three intact logs do not recover the partition")]
-fn known_issue_backups_that_an_outdated_map_lacks_are_no_witnesses() {
+fn backups_that_the_map_of_an_outdated_manager_lacks_are_witnesses() {
     let mut script = Script::start_cluster(1, |plan| plan.topology.server_count = 5);
     let [primary, retired, drained] = script.get_members();
     let images = copy_manager_disks(&mut script);
@@ -423,7 +410,7 @@ fn known_issue_backups_that_an_outdated_map_lacks_are_no_witnesses() {
     }
     restart_all_servers(&mut script);
     script.run_for(5_000);
-    let options = RebuildOptions { server_count: Some(5), ..declare_gone(&script, &[retired]) };
+    let options = declare_gone(&script, &[retired]);
     request_rebuild(&mut script, primary, options).unwrap();
     script.run_for(10_000);
     let reply = script.execute_admin_request(&AdminRequest::Status);
@@ -433,7 +420,7 @@ fn known_issue_backups_that_an_outdated_map_lacks_are_no_witnesses() {
 
 /// Commits a write after the eviction of both backups, and stops the primary. Returns an evicted backup,
 /// the primary and its new backup.
-fn write_after_evictions(script: &mut Script) -> [Endpoint; 3] {
+pub fn write_after_evictions(script: &mut Script) -> [Endpoint; 3] {
     let [primary, first, second] = script.get_members();
     script.inject_fault(&[first, second], CRASH, 8_000);
     script.run_for(5_000);
@@ -466,7 +453,7 @@ fn evicted_backups_are_no_witnesses_after_a_rebuild_without_any_member() {
 }
 
 #[test]
-fn empty_server_counts_as_gone_in_a_rebuild_without_a_map() {
+fn restarted_servers_know_that_an_empty_server_has_replaced_a_member() {
     let mut script = Script::start_cluster(1, use_four_servers);
     let [evicted, primary, backup] = write_after_evictions(&mut script);
     script.inject_fault(&[backup], POWER_LOSS, 50);
@@ -477,13 +464,13 @@ fn empty_server_counts_as_gone_in_a_rebuild_without_a_map() {
         script.simulation.cluster.get_servers().filter(|&server| server != primary).collect();
     script.inject_fault(&servers, CRASH, 50);
     script.run_for(300);
-    let options =
-        RebuildOptions { gone_servers: declare_gone(&script, &[primary]).gone_servers, ..declare_size(4, 1) };
-    assert_refused(&mut script, evicted, options, "may have been the only members");
+    let options = declare_gone(&script, &[primary]);
+    request_rebuild(&mut script, evicted, options).unwrap();
+    assert!(expect_refusal(&mut script).contains("--accept-data-loss"));
 }
 
 #[test]
-fn rebuild_without_a_map_detects_a_removed_member() {
+fn restarted_servers_know_that_a_member_was_removed() {
     let mut script = Script::start_cluster(1, use_four_servers);
     let [_, first, second] = script.get_members();
     let [evicted, primary, backup] = write_after_evictions(&mut script);
@@ -491,35 +478,30 @@ fn rebuild_without_a_map_detects_a_removed_member() {
     erase_managers(&mut script);
     script.inject_fault(&[first, second], CRASH, 50);
     script.run_for(300);
-    let options =
-        RebuildOptions { gone_servers: declare_gone(&script, &[primary]).gone_servers, ..declare_size(3, 1) };
-    assert_refused(&mut script, evicted, options, "fewer than two remaining members");
+    let options = declare_gone(&script, &[primary]);
+    request_rebuild(&mut script, evicted, options).unwrap();
+    assert!(expect_refusal(&mut script).contains("--accept-data-loss"));
 }
 
 #[test]
-fn rebuild_without_a_map_ignores_removed_members_after_the_repair() {
+fn rebuild_from_restarted_servers_ignores_removed_members_after_the_repair() {
     let mut script = Script::start_cluster(1, use_four_servers);
     let members @ [primary, first, second] = script.get_members();
     let spare = script.simulation.cluster.get_servers().find(|server| !members.contains(server)).unwrap();
-    let has_marker =
-        |script: &Script| script.simulation.cluster.get_replicator(primary).unwrap().has_lost_members();
     assert_eq!(script.execute_command("SET {s}:key acknowledged"), "OK");
     script.inject_fault(&[spare], CRASH, 14_000);
     script.inject_fault(&[first, second], CRASH, 600_000);
     [first, second].into_iter().for_each(|backup| remove_server(&mut script, backup));
-    assert!(has_marker(&script));
     script.run_for(10_000);
-    assert!(!has_marker(&script));
     erase_managers(&mut script);
     script.inject_fault(&[primary, spare], POWER_LOSS, 50);
     script.run_for(300);
-    request_rebuild(&mut script, primary, declare_size(2, 1)).unwrap();
+    request_rebuild(&mut script, primary, RebuildOptions::default()).unwrap();
     assert_eq!(script.execute_command("GET {s}:key"), "acknowledged");
 }
 
 #[test]
-#[should_panic(expected = "is committed, but the synced bytes")]
-fn known_issue_rebuild_without_a_map_overlooks_a_removal_that_only_a_gone_server_saw() {
+fn rebuild_waits_for_a_member_whose_removal_only_a_gone_server_saw() {
     let mut script = Script::start_cluster(1, use_four_servers);
     let [primary, first, second] = script.get_members();
     script.inject_fault(&[first, second], CRASH, 16_000);
@@ -530,7 +512,8 @@ fn known_issue_rebuild_without_a_map_overlooks_a_removal_that_only_a_gone_server
     script.inject_fault(&[primary], CRASH, 600_000);
     erase_managers(&mut script);
     script.run_for(6_000);
-    let options =
-        RebuildOptions { gone_servers: declare_gone(&script, &[primary]).gone_servers, ..declare_size(3, 1) };
-    assert!(request_rebuild(&mut script, first, options).is_err(), "evicted backups are witnesses");
+    let options = declare_gone(&script, &[primary]);
+    assert_refused(&mut script, first, options, "have not answered");
+    let options = declare_gone(&script, &[primary, backup]);
+    assert_refused(&mut script, first, options, "may have been the only members");
 }

@@ -51,13 +51,13 @@ fn pipeline_that_keeps_committing_outlasts_the_reply_timeout() {
         },
         |script| {
             let members = script.get_members();
-            let sessions = [(); 24].map(|()| script.open_session(members[0]));
+            let sessions = [(); 20].map(|()| script.open_session(members[0]));
             script.inject_fault(&members, FaultKind::SlowDiskMs(25), 5_000);
             let start_time = script.simulation.world.now;
             for (index, &session) in sessions.iter().enumerate() {
                 script.send_lines(session, &format!("SET {{t}}:{index} {}", "x".repeat(40_000)));
             }
-            assert_eq!(sessions.map(|session| script.read_session_text(session)), ["OK"; 24]);
+            assert_eq!(sessions.map(|session| script.read_session_text(session)), ["OK"; 20]);
             let duration_ms = (script.simulation.world.now - start_time) / MILLISECOND;
             assert!(duration_ms > LIBRARY_TIMEOUT_MS, "the writes took only {duration_ms} ms");
         },

@@ -41,7 +41,8 @@ fn empty_server_does_not_join_a_cluster_that_sends_to_its_address() {
 /// The map is injected, because the oracles reject managers that continue from an earlier revision.
 #[test]
 fn removed_server_exits_although_its_log_is_later_than_the_map() {
-    let mut script = Script::start_cluster(1, |_| {});
+    // At feature version 0, no stored map contradicts the earlier one.
+    let mut script = Script::start_cluster(1, |plan| plan.has_upgrade = true);
     let ([primary, _, removed], map) = (script.get_members(), script.simulation.cluster.map.clone());
     script.inject_fault(&[primary], CRASH, 500);
     script.run_for(5_000);

@@ -78,7 +78,8 @@ fn removal_of_the_other_members_does_not_make_one_log_a_proof() {
 
 #[test]
 fn recorded_commit_survives_the_managers_and_shows_the_missing_writes() {
-    let mut script = Script::start_cluster(1, |_| {});
+    // The restarted managers need the reports of three stores.
+    let mut script = Script::start_cluster(1, |plan| plan.topology.server_count = 5);
     let [primary, first, old] = script.get_members();
     script.inject_fault(&[old], FaultKind::SaveDiskImage, 0);
     let old_version = script.get_replica(old).durable_version;

@@ -107,18 +107,25 @@ fn rebuild_of_the_managers_keeps_the_version() {
             }
             let (servers, revision) = (script.get_members(), script.simulation.cluster.map.revision);
             erase_managers(script);
-            script.inject_fault(&servers, POWER_LOSS, 50);
+            // At version 0, only a running server has the map.
+            script.inject_fault(&servers[usize::from(version == V0)..], POWER_LOSS, 50);
             script.run_for(300);
-            let options = RebuildOptions {
-                server_count: Some(3),
-                partition_count: Some(1),
-                ..RebuildOptions::default()
-            };
-            request_rebuild(script, servers[0], options).unwrap();
+            request_rebuild(script, servers[0], RebuildOptions::default()).unwrap();
             assert!(script.simulation.cluster.map.revision > revision);
             assert_versions(script, version, version);
         });
     }
+}
+
+#[test]
+fn rebuild_without_any_map_names_the_previous_release() {
+    let mut script = Script::start_cluster(1, start_at_version_zero);
+    let servers = script.get_members();
+    erase_managers(&mut script);
+    script.inject_fault(&servers, POWER_LOSS, 50);
+    script.run_for(300);
+    let message = request_rebuild(&mut script, servers[0], RebuildOptions::default()).unwrap_err();
+    assert!(message.contains("run the rebuild with release 0.3.0"), "{message}");
 }
 
 #[test]

@@ -1,0 +1,214 @@
+//! Managers and servers that return with earlier disks, and so with another history of the map.
+
+use rushkv_manager::admin::{AdminReply, AdminRequest, RebuildOptions};
+use rushkv_sim::driver::{Device, Endpoint};
+use rushkv_sim::plan::{Plan, Rollback};
+use rushkv_types::storage::{WriteBatch, get_replica_prefix};
+use rushkv_types::superseded::SupersessionReason;
+
+use crate::harness::{CRASH, MANAGERS, POWER_LOSS, Script, run_adjusted_script, run_script};
+use crate::manager_rebuild::{
+    assert_refused, copy_manager_disks, declare_gone, request_rebuild, swap_manager_disks, use_four_servers,
+    write_after_evictions,
+};
+
+fn use_five_servers(plan: &mut Plan) {
+    plan.topology.server_count = 5;
+}
+
+fn has_leader(script: &Script) -> bool {
+    MANAGERS
+        .iter()
+        .filter_map(|&machine| script.simulation.cluster.get_manager(machine))
+        .any(|manager| manager.is_leader())
+}
+
+fn list_spare_servers(script: &Script) -> Vec<Endpoint> {
+    script.simulation.cluster.get_servers().filter(|server| !script.list_members().contains(server)).collect()
+}
+
+/// Requires that no manager leads for 4 s, and returns the error of `admin status`.
+#[track_caller]
+fn expect_inactive_managers(script: &mut Script) -> String {
+    script.assert_throughout(4_000, |script| !has_leader(script));
+    match script.execute_admin_request(&AdminRequest::Status) {
+        AdminReply::Error { message } => message,
+        reply => panic!("expected an error: {reply:?}"),
+    }
+}
+
+fn fetch_warnings(script: &mut Script) -> String {
+    match script.execute_admin_request(&AdminRequest::Status) {
+        AdminReply::Status(status) => status.warnings.join("\n"),
+        reply => panic!("expected a status: {reply:?}"),
+    }
+}
+
+#[test]
+fn outdated_managers_wait_while_the_later_maps_are_down_and_stop_when_one_returns() {
+    run_adjusted_script(use_four_servers, |script| {
+        let images = copy_manager_disks(script);
+        let [primary, first, second] = script.get_members();
+        script.inject_fault(&[first, second], CRASH, 5_500);
+        script.run_for(5_000);
+        assert_eq!(script.execute_command("SET {s}:key acknowledged"), "OK");
+        let backup = script.list_members()[1];
+        script.inject_fault(&[primary, backup], POWER_LOSS, 9_000);
+        swap_manager_disks(script, images);
+        let message = expect_inactive_managers(script);
+        assert!(message.contains("wait for more than half of the servers"), "{message}");
+        script.wait_until(|script| script.simulation.cluster.get_replicator(primary).is_some());
+        let message = expect_inactive_managers(script);
+        assert!(message.contains("lack changes that these servers have stored"), "{message}");
+        request_rebuild(script, first, RebuildOptions::default()).unwrap();
+        assert_eq!(script.execute_command("GET {s}:key"), "acknowledged");
+    });
+}
+
+#[test]
+fn empty_disks_do_not_verify_outdated_managers() {
+    let mut script = Script::start_cluster(1, use_four_servers);
+    let images = copy_manager_disks(&mut script);
+    let [primary, first, second] = script.get_members();
+    script.inject_fault(&[first, second], CRASH, 5_500);
+    script.run_for(5_000);
+    assert_eq!(script.execute_command("SET {s}:key acknowledged"), "OK");
+    let members = [primary, script.list_members()[1]];
+    script.inject_fault(&members, POWER_LOSS, 50);
+    members.iter().for_each(|&machine| script.simulation.world.machines[machine].device = Device::default());
+    swap_manager_disks(&mut script, images);
+    let message = expect_inactive_managers(&mut script);
+    assert!(message.contains("wait for more than half of the servers"), "{message}");
+    let options = declare_gone(&script, &members);
+    assert_refused(&mut script, first, options, "--accept-data-loss");
+}
+
+#[test]
+fn two_old_manager_disks_do_not_act_without_the_third() {
+    let mut script = Script::start_cluster(1, use_four_servers);
+    let images = copy_manager_disks(&mut script);
+    write_after_evictions(&mut script);
+    script.inject_fault(&MANAGERS, POWER_LOSS, 50);
+    let [first, second, _] = images;
+    for (machine, image) in MANAGERS.into_iter().zip([first, second, Device::default()]) {
+        script.simulation.world.machines[machine].device = image;
+    }
+    script.assert_throughout(8_000, |script| !has_leader(script));
+}
+
+#[test]
+fn managers_that_restart_one_by_one_need_no_server_quorum() {
+    let mut script = Script::start_cluster(1, use_five_servers);
+    let [_, _, backup] = script.get_members();
+    let stopped_servers = [list_spare_servers(&script), vec![backup]].concat();
+    script.inject_fault(&stopped_servers, CRASH, 600_000);
+    for manager in MANAGERS {
+        script.inject_fault(&[manager], POWER_LOSS, 50);
+        script.run_for(2_000);
+    }
+    assert!(has_leader(&script));
+    script.inject_fault(&MANAGERS, POWER_LOSS, 50);
+    expect_inactive_managers(&mut script);
+    assert_eq!(script.execute_command("SET {s}:key 1"), "OK");
+}
+
+#[test]
+fn second_member_leaves_only_once_half_of_the_servers_have_stored_the_first_departure() {
+    let mut script = Script::start_cluster(1, use_five_servers);
+    let ([primary, first, second], spares) = (script.get_members(), list_spare_servers(&script));
+    script.inject_fault(&[first, second, spares[0]], CRASH, 600_000);
+    script.wait_for_probe("manager_stable_revision_awaited");
+    let operation = script.submit_command("SET {s}:key 1");
+    script.assert_throughout(3_000, |script| !script.is_finished(operation));
+    let warnings = fetch_warnings(&mut script);
+    assert!(warnings.contains("half of the servers have stored the map"), "{warnings}");
+    let server = script.simulation.world.machines[spares[0]].client_address.clone();
+    script.execute_admin_request(&AdminRequest::Remove { server });
+    assert_eq!(script.wait_for_reply(operation), "OK");
+    assert_eq!(script.list_members(), [primary, spares[1]]);
+}
+
+#[test]
+fn servers_that_joined_unknown_to_the_others_are_no_quorum() {
+    let mut script = Script::start_cluster(1, use_four_servers);
+    let ([_, first, second], spare) = (script.get_members(), list_spare_servers(&script)[0]);
+    script.inject_fault(&[first, second], CRASH, 600_000);
+    script.inject_fault(&[spare], POWER_LOSS, 50);
+    script.simulation.world.machines[spare].device = Device::default();
+    script.wait_for_probe("manager_stable_revision_awaited");
+    let operation = script.submit_command("SET {s}:key 1");
+    script.assert_throughout(3_000, |script| !script.is_finished(operation));
+}
+
+#[test]
+fn single_failures_wait_for_no_server() {
+    run_adjusted_script(use_five_servers, |script| {
+        script.set_load_enabled(true);
+        for index in [0, 1, 0] {
+            let member = script.get_members()[index];
+            script.inject_fault(&[member], CRASH, 1_000);
+            script.wait_until(|script| !script.list_members().contains(&member));
+            script.wait_until(|script| script.is_verified_member(member));
+        }
+        assert_eq!(script.count_probe("manager_stable_revision_awaited"), 0);
+    });
+}
+
+#[test]
+fn stored_map_survives_checkpoints_and_compactions() {
+    let mut script = Script::start_cluster(1, |plan| {
+        (plan.tuning.checkpoint_interval_ms, plan.topology.partition_count) = (100, 16);
+    });
+    let [restarted, observer, _] = script.get_members();
+    for _ in 0..12 {
+        script.inject_fault(&[restarted], CRASH, 200);
+        script.run_load(1_000);
+    }
+    script.run_for(1_000);
+    let map = script.simulation.cluster.get_replicator(observer).unwrap().get_map().clone();
+    script.inject_fault(&MANAGERS, CRASH, 600_000);
+    for _ in 0..2 {
+        script.inject_fault(&[observer], POWER_LOSS, 10);
+        script.run_for(100);
+        assert_eq!(script.simulation.cluster.get_replicator(observer).unwrap().get_latest_map(), &map);
+    }
+}
+
+fn list_supersessions(script: &Script, machine: Endpoint) -> Vec<SupersessionReason> {
+    let replicator = script.simulation.cluster.get_replicator(machine).unwrap();
+    replicator.iter_superseded().map(|replica| replica.reason).collect()
+}
+
+#[test]
+fn server_of_an_abandoned_history_supersedes_its_replica_and_rejoins() {
+    run_script(|script| {
+        script.run_rollback_phase(Rollback::AllButOneServer);
+        let reasons = script.get_members().map(|machine| list_supersessions(script, machine)).concat();
+        assert_eq!(reasons, [SupersessionReason::ForkedHistory]);
+    });
+}
+
+#[test]
+fn member_whose_digest_differs_from_two_equal_ones_leaves_and_keeps_its_data() {
+    for (seed, index) in [(1, 0), (2, 0), (3, 1), (4, 2)] {
+        let mut script = Script::start_cluster(seed, |plan| plan.tuning.digest_interval_ms = 1_000);
+        let member = script.get_members()[index];
+        script.simulation.ignore_replicas();
+        let (mut batch, replica) = (WriteBatch::default(), script.get_replica(member).replica);
+        batch.push_operation(&[&get_replica_prefix(replica), b"\0\0extra"], Some(b"value"));
+        script.simulation.world.machines[member].device.get_engine().write_batch(&batch).unwrap();
+        script.set_load_enabled(seed % 2 == 0);
+        script.wait_for_probe("replication_replica_diverged");
+        script.wait_until(|script| {
+            let is_replaced = script.get_replica(member).replica != replica;
+            assert!(is_replaced || !script.is_serving_primary(member), "the diverged member serves");
+            is_replaced && script.is_verified_member(member)
+        });
+        script.run_for(4_000);
+        assert_eq!(list_supersessions(&script, member), [SupersessionReason::DigestMismatch]);
+        assert_eq!(script.count_probe("replication_digest_mismatch"), 1);
+        script.set_load_enabled(false);
+        script.simulation.wait_for_health().unwrap();
+        script.check_service();
+    }
+}

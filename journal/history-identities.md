@@ -1,0 +1,55 @@
+# Histories have identities
+
+## Problem
+
+After a rollback of the managers and two of three servers, the third returned with its newer disk, became a primary, and served abandoned values for 16 of 100
+acknowledged keys (measured, 4 of 4 runs). Both histories used the same epochs and versions, so log matching joined different entries. Servers stored no map, so rolled-back
+managers and a rebuild from restarted servers also had to guess from logs, marker files and the operator's `--servers`.
+
+## Identity
+
+| Option | Outcome |
+|---|---|
+| A hash chain over the revisions | Checking an old point needs one hash per revision, which is unbounded |
+| A random id per leader, in a Raft entry of its own at the election | One more commit in front of the first failover |
+| **The same id, proposed with the leader's first command** | Chosen. It shares that batch. A term enters the list only if it changes the map |
+| The list in an extension of the map | Every delta would carry all of it. A delta now has the terms from its base on, normally one |
+| The term id in every frame between servers | About 10 bytes on the path of each request |
+| **A random increment of the incarnation** | Chosen instead. Only a restarted process can be confused with one of another history. The chance is 2^-16 per store |
+
+The list keeps 4,096 terms. An older point counts as another history, which costs a copy and loses nothing.
+
+A leader that lacks a point may merely be deposed. It therefore tells the server only after a later entry has committed.
+
+## The stored map
+
+| Option | Outcome |
+|---|---|
+| A file per change | A second sync, and no order with the entries |
+| One catalog key per store and partition | Proportional too, but needs its own encoding for every extension of the map |
+| **Deltas in the log; one catalog record of deltas per checkpoint; the whole map once they outweigh it** | Chosen. One decoder serves the wire, the log and the catalog, and the stored revision is a base for a later delta request |
+
+A record is deferred until the next log record or heartbeat. Otherwise a backup would start a sync for the map, and the new primary's first entry would wait behind it.
+
+## The quorum rule
+
+The first design delayed three changes: adding a store, removing one, and a configuration that keeps one of three members. Two of these were wrong.
+
+- It misses two steps. `{P, A, B}` to `{P, A}` to `{P, N}`, with `A` and `B` dead throughout, never keeps only one of three. The rule now counts all stores that have
+  left since the stable revision, and permits one.
+- "Takes effect later" would need a gate on the primary, which could block a healthy partition while the managers are down. The manager instead applies a double
+  replacement in two steps, and holds the second. Keeping a member is always safe.
+- A removal needs no delay, since a removed store never reports. `admin remove` is thus the override, and no new option exists.
+
+The cost is availability when half of the servers are absent. Before the simulator knew the rule, about 50 of 2,000 swarm seeds failed: all managers restarted while half of three to six
+servers had empty disks or were down (simulated). Counting empty disks would let two former members serve silently, so these runs now need a rebuild.
+
+One gap remains. A failover does not wait for the servers, so managers that are rolled back can miss it if fewer than half had stored it and all of those are down.
+A replaced member that has kept running can then take over. Closing it would stop every partition with one surviving member after each restart of the managers.
+
+The commit floor gains nothing from the stored map: while the managers are down, only the members know of a commit.
+
+## Rebuilds at feature version 0
+
+Servers store no map there. The mapless rebuild is deleted anyway, because such a cluster can still run release 0.3.0, which has it. A directory refuses 0.3.0 from the
+*prepared* version on, so servers store the map from that point, before it has term ids.
