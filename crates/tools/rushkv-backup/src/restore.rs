@@ -50,20 +50,17 @@ pub async fn restore_backup(
     let manifest = Manifest::read_from(&options.directory)?;
     let status = client.fetch_status().await?;
     ensure!(!status.partitions.is_empty(), "the cluster has no partitions yet; run `rushkv admin init`");
+    ensure!(
+        status.feature_version >= FeatureVersion::V1,
+        "the cluster has feature version 0, in which restored keys would reuse versions; run `rushkv admin upgrade finalize` first"
+    );
     let mut config = client.add_serving_servers(&status).get_config().clone();
     (config.settings.call_timeout, config.settings.max_queue_delay) = (RETRY_TIMEOUT, Duration::MAX);
     let client = &AdminClient::new(config);
     // The first check fails early, and the second covers the time that reading the files takes.
     require_empty_cluster(client, 0).await?;
     check_files(options, &manifest).context("nothing was restored")?;
-    match status.feature_version {
-        FeatureVersion::V0 => {
-            eprintln!("warning: the upgrade is not finalized, so keys may get versions that they had before")
-        }
-        _ => {
-            advance_versions(client, status.partitions.len() as u32).await.context("nothing was restored")?
-        }
-    }
+    advance_versions(client, status.partitions.len() as u32).await.context("nothing was restored")?;
     lock_empty_cluster(client).await?;
 
     let (workers, config) =

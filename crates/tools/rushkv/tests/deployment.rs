@@ -82,7 +82,7 @@ fn configuration_errors_name_the_key() {
 
 #[test]
 fn example_configurations_are_valid_and_the_command_line_overrides_them() {
-    let repository = Path::new(env!("CARGO_MANIFEST_DIR")).join("../..");
+    let repository = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../..");
     assert_refused(&repository, "server --config deploy/server.toml --memory 4096", "memory is 4096 bytes");
     let arguments = "manager --listen 127.0.0.1:1 --config deploy/manager.toml --managers 127.0.0.1:2";
     assert_refused(
