@@ -55,5 +55,12 @@ class Connection:
 
 def connect_to_primary(addresses: str, key: str) -> Connection:
     connection = Connection(addresses)
-    connection.send_to_primary(encode_pipeline([["EXISTS", key]]))
-    return connection
+    # A server would forward a pipeline, so the command has no end marker.
+    while True:
+        connection.socket.sendall(encode_command("EXISTS", key))
+        with connection.socket.makefile("rb") as reader:
+            reply = reader.readline()
+        if not reply.startswith(b"-MOVED"):
+            return connection
+        connection.socket.close()
+        connection.open_socket(reply.split()[2].decode())

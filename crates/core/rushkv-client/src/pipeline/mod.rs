@@ -60,17 +60,31 @@ pub struct Pipeline<Token> {
     batch_count: u64,
     reservations: Reservations,
     window_step_count: u64,
+    separates_writes: bool,
 }
 
 impl<Token> Default for Pipeline<Token> {
     fn default() -> Self {
-        let (queues, sendable_steps, batch_count, reservations) = Default::default();
+        let (queues, sendable_steps, batch_count, reservations, separates_writes) = Default::default();
         let window_step_count = SEND_WINDOW_STEP_COUNT;
-        Self { steps: Steps::new(), queues, sendable_steps, batch_count, reservations, window_step_count }
+        Self {
+            steps: Steps::new(),
+            queues,
+            sendable_steps,
+            batch_count,
+            reservations,
+            window_step_count,
+            separates_writes,
+        }
     }
 }
 
 impl<Token> Pipeline<Token> {
+    /// Returns a pipeline whose batches have at most one write each, so that every write gets a version of its own.
+    pub fn with_separate_writes() -> Self {
+        Self { separates_writes: true, ..Self::default() }
+    }
+
     /// Returns the number of steps whose results have not been removed.
     pub fn get_step_count(&self) -> usize {
         self.steps.get_step_count()
@@ -169,9 +183,9 @@ impl<Token> Pipeline<Token> {
         while let Some((first_index, slot)) = self.peek_sendable_step() {
             let free_bytes = allowance.total_bytes.saturating_sub(self.get_reply_bytes());
             let queue = self.queues.get_mut(&slot);
-            let plan = queue
-                .as_ref()
-                .and_then(|queue| queue.plan_batch(&self.steps, first_index..end_index, step_reply_bytes));
+            let plan = queue.as_ref().and_then(|queue| {
+                queue.plan_batch(&self.steps, first_index..end_index, step_reply_bytes, self.separates_writes)
+            });
             let Some((queue, BatchPlan { step_count, is_write, predecessor, next_index })) = queue.zip(plan)
             else {
                 self.sendable_steps.pop();

@@ -91,6 +91,7 @@ impl SlotQueue {
         steps: &Steps<Token>,
         Range { start: first_index, end: end_index }: Range<StepIndex>,
         step_reply_bytes: usize,
+        separates_writes: bool,
     ) -> Option<BatchPlan> {
         let predecessor = match self.sent_batches.last() {
             _ if self.unsent_index != Some(first_index) => return None,
@@ -102,15 +103,17 @@ impl SlotQueue {
         };
         let mut plan =
             BatchPlan { step_count: 0, is_write: predecessor.is_some(), predecessor, next_index: None };
-        let mut request_bytes = 0;
+        let (mut request_bytes, mut write_count) = (0, 0);
         for step in steps.iter_slot_steps(first_index) {
             let (step_count, is_write) = (plan.step_count + 1, plan.is_write || step.is_write);
             let (max_step_count, max_reply_bytes) =
                 if is_write { WRITE_BATCH_LIMITS } else { READ_BATCH_LIMITS };
             request_bytes += step.commands.len();
+            write_count += usize::from(step.is_write);
             let is_within_limits = step_count <= max_step_count.min(self.max_step_count as usize)
                 && step_count * step_reply_bytes <= max_reply_bytes
-                && request_bytes <= MAX_BATCH_BYTES;
+                && request_bytes <= MAX_BATCH_BYTES
+                && (write_count <= 1 || !separates_writes);
             if step_count > 1 && !is_within_limits {
                 break;
             }

@@ -43,7 +43,8 @@ impl Dependency {
 
 struct UncommittedReply {
     dependency: Dependency,
-    /// The entry of the next write of the same RESP connection in this partition. [`link_next_writes`] sets it.
+    /// The entry of the next write of the same RESP connection in this partition, or else that of the dependency if the request
+    /// follows a write of its run. [`link_next_writes`] sets it.
     next_write: Option<EntryId>,
     origin: Origin,
     slot: Slot,
@@ -86,6 +87,19 @@ fn link_next_writes(queue: &mut VecDeque<UncommittedReply>) {
         reply.next_write = next_writes.get(&reply.origin.connection).copied();
         if let (Dependency::OwnEntry(entry), false) = (reply.dependency, reply.is_read) {
             next_writes.insert(reply.origin.connection, entry);
+        }
+    }
+    // A redirect would make a library repeat the earlier write, so such a reply waits for the outcome of the entry that it has read.
+    let mut last_entry = None;
+    for reply in queue {
+        match reply.dependency {
+            Dependency::OwnEntry(entry) => last_entry = Some(entry),
+            Dependency::OtherEntry(version)
+                if reply.origin.pipeline_position.is_some_and(|each| each.follows_write) =>
+            {
+                reply.next_write = reply.next_write.or(last_entry.filter(|entry| entry.version == version));
+            }
+            Dependency::OtherEntry(_) => {}
         }
     }
 }
@@ -306,8 +320,12 @@ impl Server {
     ) -> bool {
         let Dependency::OwnEntry(entry) = reply.dependency else { return false };
         let is_received = match outcome {
-            // A former primary could not put the items back, and the client may still read.
-            WriteOutcome::Committed if !self.is_map_primary(partition) => true,
+            // This server could not put the items back, and the client may still read.
+            WriteOutcome::Committed
+                if !self.is_map_primary(partition) && !self.can_reach_primary(partition) =>
+            {
+                true
+            }
             WriteOutcome::Committed => !self.has_client_left(host, reply.origin.connection),
             _ => false,
         };

@@ -4,6 +4,7 @@
 //!   such a pipeline never extends beyond a run.
 //! - A *burst* is the input up to a point at which the server has read and parsed all that has arrived. Its requests were in flight
 //!   together. A pipeline can extend beyond a burst if a TCP segment ends exactly with a request, and the next one is late.
+//! - So a burst is *open-ended* if its requests can have filled a segment, unless several such bursts in a row have arrived whole.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -17,6 +18,10 @@ use crate::executor::request::Destination;
 
 /// A read of this size may have left input in the socket. It is the size of a TLS record.
 const FULL_READ_BYTES: usize = 16 << 10;
+/// A lower bound of the payload of a full TCP segment.
+const MIN_SEGMENT_BYTES: usize = 512;
+/// The number of consecutive long bursts of one read each which show that the network does not split the client's pipelines.
+const WHOLE_BURST_COUNT: u8 = 3;
 /// The memory of one slot in the tables of [`Pipelines`].
 const SLOT_ENTRY_BYTES: usize = 24;
 
@@ -27,12 +32,30 @@ pub(crate) struct PipelinePosition {
     pub(super) slot: Slot,
     pub(super) is_write: bool,
     /// Whether its run has an earlier write that must not be repeated.
-    pub(super) follows_write: bool,
+    pub follows_write: bool,
     /// Whether such a write is also in its burst.
     follows_write_in_burst: bool,
-    /// Whether a pipeline with such a write probably continues with it: the write is in its burst, or the previous burst arrived
-    /// in parts, and this one has further requests.
-    pub(super) continues_pipeline: bool,
+    follows_open_ended_burst: bool,
+}
+
+impl PipelinePosition {
+    /// The result is negative if the request has waited since before `burst`.
+    fn count_bursts_since(self, burst: u32) -> i32 {
+        self.burst.wrapping_sub(burst).cast_signed()
+    }
+
+    /// Returns whether there is a sign that the request shares a pipeline with an earlier write of its run.
+    pub(super) fn continues_written_pipeline(self) -> bool {
+        self.follows_write_in_burst || (self.follows_write && self.follows_open_ended_burst)
+    }
+}
+
+/// The input of a burst so far.
+#[derive(Default)]
+struct BurstInput {
+    read_count: usize,
+    byte_count: usize,
+    request_count: usize,
 }
 
 /// The latest request of a slot that was neither executed nor forwarded.
@@ -43,6 +66,8 @@ struct Rejection {
     /// Whether the library repeats the request, or an earlier one in the same burst.
     is_repeated: bool,
     is_write: bool,
+    /// Whether the rejection ends with its burst even if that is open-ended. The client could otherwise be refused forever.
+    is_final: bool,
 }
 
 /// The pipelines of one connection.
@@ -50,10 +75,12 @@ struct Rejection {
 pub(crate) struct Pipelines {
     burst: u32,
     has_unread_input: bool,
-    /// Whether the previous burst, and this one, have taken several reads.
-    fragmentation_flags: [bool; 2],
-    /// The slot and the burst of the latest request.
-    last_request: Option<(Slot, u32)>,
+    burst_input: BurstInput,
+    follows_open_ended_burst: bool,
+    /// See [`WHOLE_BURST_COUNT`].
+    whole_burst_count: u8,
+    /// The slot of the latest request.
+    run_slot: Option<Slot>,
     /// The burst of the latest write in its run that must not be repeated.
     write_burst: Option<u32>,
     /// Whether two requests have ever been in flight together.
@@ -80,13 +107,24 @@ impl Pipelines {
         has_buffered_input: bool,
     ) {
         if !has_buffered_input && !self.has_unread_input {
-            self.burst = self.burst.wrapping_add(1);
-            self.fragmentation_flags = [self.fragmentation_flags[1], false];
-            self.has_lasting_backlog = false;
-        } else {
-            self.fragmentation_flags[1] = true;
+            self.start_burst();
         }
+        self.burst_input.read_count += 1;
+        self.burst_input.byte_count += byte_count;
         self.has_unread_input = byte_count >= FULL_READ_BYTES && host.has_unread_input(id);
+    }
+
+    #[inline]
+    fn start_burst(&mut self) {
+        let BurstInput { read_count, byte_count, request_count } = std::mem::take(&mut self.burst_input);
+        // A single request ends with a segment too rarely to justify errors for sequential clients.
+        let is_long = request_count > 1 && byte_count >= MIN_SEGMENT_BYTES;
+        if is_long {
+            self.whole_burst_count =
+                if read_count == 1 { self.whole_burst_count.saturating_add(1) } else { 0 };
+        }
+        self.follows_open_ended_burst = is_long && self.whole_burst_count < WHOLE_BURST_COUNT;
+        (self.burst, self.has_lasting_backlog) = (self.burst.wrapping_add(1), false);
     }
 
     /// Adds a request for `slot`. `is_unrepeatable` states that a second execution would change the data again.
@@ -97,21 +135,19 @@ impl Pipelines {
         (is_write, is_unrepeatable): (bool, bool),
         has_following_input: bool,
     ) -> PipelinePosition {
-        let (burst, previous) = (self.burst, self.last_request.replace((slot, self.burst)));
-        let write_burst = self.write_burst.filter(|_| previous.is_some_and(|(other, _)| other == slot));
+        let (burst, continues_run) = (self.burst, self.run_slot.replace(slot) == Some(slot));
+        let write_burst = self.write_burst.filter(|_| continues_run);
         self.write_burst = if is_unrepeatable { Some(burst) } else { write_burst };
-        let is_alone = !has_following_input
-            && !self.has_unread_input
-            && previous.is_none_or(|(_, other)| other != burst);
-        self.has_overlapped |= !is_alone;
+        self.burst_input.request_count += 1;
+        self.has_overlapped |=
+            has_following_input || self.has_unread_input || self.burst_input.request_count > 1;
         PipelinePosition {
             burst,
             slot,
             is_write,
             follows_write: write_burst.is_some(),
             follows_write_in_burst: write_burst == Some(burst),
-            continues_pipeline: write_burst
-                .is_some_and(|other| other == burst || (self.fragmentation_flags[0] && !is_alone)),
+            follows_open_ended_burst: self.follows_open_ended_burst,
         }
     }
 
@@ -122,15 +158,17 @@ impl Pipelines {
             burst: self.burst,
             is_repeated: is_repeated || earlier.is_some(),
             is_write: position.is_write || earlier.is_some_and(|earlier| earlier.is_write),
+            is_final: false,
         };
         self.rejections.insert(position.slot, rejection);
     }
 
-    /// Returns the rejection of an earlier request that was in flight together with the one at `position`, and is repeated.
+    /// Returns the rejection of an earlier request that is repeated, and may share a pipeline with the one at `position`.
     fn find_repeated_rejection(&self, position: PipelinePosition) -> Option<Rejection> {
         let rejection = self.rejections.get(&position.slot).copied();
         rejection.filter(|rejection| {
-            rejection.is_repeated && rejection.burst.wrapping_sub(position.burst).cast_signed() >= 0
+            let max_distance = i32::from(position.follows_open_ended_burst && !rejection.is_final);
+            rejection.is_repeated && position.count_bursts_since(rejection.burst) <= max_distance
         })
     }
 
@@ -139,7 +177,12 @@ impl Pipelines {
         self.rejections.contains_key(&slot)
     }
 
-    /// Records that this server serves the slot of the request at `position`. A rejection lasts to the end of its burst.
+    /// Records that the primary has refused a request for `slot` only because of the rejection of an earlier one.
+    pub(super) fn extend_rejection(&mut self, slot: Slot) {
+        self.rejections.entry(slot).and_modify(|each| (each.burst, each.is_final) = (self.burst, true));
+    }
+
+    /// Records that this server serves the slot of the request at `position`. A rejection outlasts the reads of its pipeline.
     pub(super) fn end_rejection(&mut self, position: PipelinePosition) {
         if self.find_repeated_rejection(position).is_none() {
             self.rejections.remove(&position.slot);
@@ -151,10 +194,16 @@ impl Pipelines {
         self.find_repeated_rejection(position).is_some_and(|earlier| earlier.is_write || position.is_write)
     }
 
-    /// Returns whether a retryable error for the request at `position` could make its library repeat an applied write of its burst.
+    /// Returns whether a retryable error for the request at `position` would probably make its library repeat an applied write.
     pub(super) fn follows_applied_write(&self, position: PipelinePosition) -> bool {
-        position.follows_write_in_burst
-            && !self.rejections.get(&position.slot).is_some_and(|rejection| rejection.is_repeated)
+        match self.rejections.get(&position.slot) {
+            Some(rejection) if rejection.is_repeated => false,
+            // Only one burst fails, because the client must get its redirect.
+            Some(rejection) if position.count_bursts_since(rejection.burst) > 0 => {
+                position.follows_write_in_burst
+            }
+            _ => position.continues_written_pipeline(),
+        }
     }
 
     /// Returns the number of forwarded requests since the server's demotion number `demotion_count`.

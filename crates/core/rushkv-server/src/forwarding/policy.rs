@@ -7,13 +7,14 @@
 //! - **Order.** A library can send new requests to the primary before it repeats all redirected ones. So a connection with
 //!   overlapping requests is observed first, and gets `MOVED` only for a slot whose requests have not overlapped.
 //!
-//! A request that cannot be forwarded gets `MOVED`, or `TIMEDOUT` behind a write of its run in the same burst.
+//! A request that cannot be forwarded gets `MOVED`, or `TIMEDOUT` behind a write of its run in the same burst, or once behind an
+//! open-ended one.
 
 use std::ops::ControlFlow::{self, Break, Continue};
 
 use rushkv_resp::native::ReadMode;
-use rushkv_types::FeatureVersion;
 use rushkv_types::driver::Host;
+use rushkv_types::{FeatureVersion, PartitionId};
 
 use super::pipelines::{PipelinePosition, Pipelines};
 use super::tunnel::is_tunnel;
@@ -76,14 +77,13 @@ impl Server {
             }
             return Continue(());
         }
-        match is_primary {
-            true => self.refuse_request(
-                host,
-                origin,
-                partition,
-                "did not serve an earlier request of the pipeline",
-            ),
-            false => self.redirect_request(host, origin, partition, slot),
+        if !is_primary {
+            self.redirect_request(host, origin, partition, slot);
+            return Break(None);
+        }
+        self.refuse_request(host, origin, partition, "did not serve an earlier request of the pipeline");
+        if let Some(connection) = self.clients.modify_connection(origin.connection) {
+            connection.pipelines.extend_rejection(slot);
         }
         Break(None)
     }
@@ -96,7 +96,12 @@ impl Server {
         request: &Request<'_>,
     ) -> Option<Wait> {
         let RequestHeader { origin, partition, slot, .. } = request.header;
-        if origin.pipeline_position.is_some_and(|position| self.should_forward(host, request, position)) {
+        let is_forwarded = match origin.pipeline_position {
+            Some(position) => self.should_forward(host, request, position),
+            // No client would repeat the return of popped items.
+            None => matches!(origin.destination, Destination::Return(_)) && self.can_forward(host, request),
+        };
+        if is_forwarded {
             return self.forward_in_order(host, request);
         }
         self.redirect_request(host, origin, partition, slot);
@@ -131,7 +136,7 @@ impl Server {
             .stopping_since
             .is_some_and(|time| self.now - time >= self.settings.shutdown_linger / 2)
         {
-            return position.continues_pipeline;
+            return position.continues_written_pipeline();
         }
         let load = self.forwarding.sessions.find_slot_load(origin.connection, slot);
         let is_observed =
@@ -145,7 +150,6 @@ impl Server {
     /// Returns whether the primary would execute `request` as if it had received it, and is probably reachable.
     fn can_forward(&self, host: &mut dyn Host, request: &Request<'_>) -> bool {
         let RequestHeader { origin, operation, partition, .. } = request.header;
-        let epoch = self.replicator.get_map().partitions[partition].epoch;
         let is_plain_request = match operation {
             // Only the server that holds the connection can see a blocked client leave.
             Operation::Command => !request.can_block(),
@@ -154,13 +158,19 @@ impl Server {
         is_plain_request
             && origin.destination != Destination::Task
             && origin.watch_role == WatchRole::None
-            && self.replicator.get_feature_version() >= FeatureVersion::V1
+            && self.can_reach_primary(partition)
+            && !self.is_late(host, origin)
+            // The client may have given up, and only the primary could tell whether the write would undo a later one.
+            && !(request.is_write() && origin.is_ordered() && host.has_received_input_end(origin.connection))
+    }
+
+    /// Returns whether a request that this server forwards to the primary of `partition` will probably arrive.
+    pub(crate) fn can_reach_primary(&self, partition: PartitionId) -> bool {
+        let epoch = self.replicator.get_map().partitions[partition].epoch;
+        self.replicator.get_feature_version() >= FeatureVersion::V1
             && !self.topology.is_health_outdated(self.now)
             && self.forwarding.failed_epochs.get(&partition) != Some(&epoch)
             && !self.is_draining()
-            && !self.is_late(host, origin)
-            // The client may have given up, and only the primary could tell whether the write would undo a later one.
-            && !(request.is_write() && host.has_received_input_end(origin.connection))
     }
 
     /// Returns whether the client has sent the read of `header` to this server as to one of the replicas in the slot map.

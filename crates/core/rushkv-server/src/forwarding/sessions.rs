@@ -14,19 +14,16 @@ use rushkv_types::driver::{ConnectionId, Host};
 use rushkv_types::{ClusterMap, Duration, Instant, PartitionId, Random, Slot, Version, get_slot_range};
 
 use super::transactions::remove_annotation_reply;
-use super::tunnel::{Tunnel, TunnelEnd, TunnelId, TunnelMessage};
+use super::tunnel::{Principal, Tunnel, TunnelEnd, TunnelId, TunnelMessage};
 use super::{Forwarding, Peer};
 use crate::Server;
 use crate::executor::request::{Destination, Operation, Origin, Request, RequestHeader};
 use crate::executor::waiting::Wait;
-use crate::frontend::clients::LARGE_TRANSFER_BYTES;
+use crate::frontend::clients::{LARGE_TRANSFER_BYTES, PEER_CONNECTION_ID};
 use crate::frontend::connection::Identity;
 
 /// The time after its last session for which the client of a user keeps its tunnels.
 const CLIENT_IDLE_TIMEOUT: Duration = Duration::from_secs(10);
-
-/// The name of a user, or `None` if the server has no users.
-type UserName = Option<String>;
 
 /// Pairs the result of a call with its batch.
 #[derive(Clone, Copy)]
@@ -58,7 +55,7 @@ pub(super) struct SlotLoad {
 struct Session {
     /// The number of the first request.
     number: u64,
-    user: UserName,
+    user: Principal,
     protocol: Protocol,
     pipeline: Pipeline<()>,
     /// The requests in `pipeline`, in its order.
@@ -80,7 +77,7 @@ struct UserClient {
 #[derive(Default)]
 pub(super) struct Sessions {
     sessions: BTreeMap<ConnectionId, Session>,
-    clients: BTreeMap<UserName, UserClient>,
+    clients: BTreeMap<Principal, UserClient>,
     /// The number of requests that have been forwarded.
     pub request_count: u64,
 }
@@ -134,7 +131,7 @@ struct TunnelTransport<'a> {
     host: &'a mut dyn Host,
     map: &'a ClusterMap,
     header: &'a [u8],
-    user: Option<&'a str>,
+    user: &'a Principal,
     random: &'a mut Random,
     tunnels: &'a mut BTreeMap<ConnectionId, Tunnel>,
     /// The connections to addresses that the map lacks.
@@ -149,7 +146,7 @@ impl Transport for TunnelTransport<'_> {
         };
         let peer = Peer { address: record.info.peer_address.clone(), header: self.header.to_vec() };
         let tunnel = Tunnel::new(self.random.draw_u64(), peer, TunnelEnd::Server);
-        tunnel.send_message(self.host, TunnelMessage::Open { user: self.user });
+        tunnel.send_message(self.host, TunnelMessage::Open(self.user.clone()));
         self.tunnels.insert(connection, tunnel);
     }
 
@@ -177,7 +174,8 @@ impl Server {
         // A change of the user or the protocol waits for all replies, and so for the end of the session.
         if !self.forwarding.sessions.sessions.contains_key(&origin.connection) {
             let user = self.prepare_user_client(origin.connection, partition);
-            let (pipeline, requests, slot_loads, charged_bytes, is_abandoned) = Default::default();
+            let pipeline = Pipeline::with_separate_writes();
+            let (requests, slot_loads, charged_bytes, is_abandoned) = Default::default();
             let session = Session {
                 number,
                 user,
@@ -216,9 +214,12 @@ impl Server {
     }
 
     /// Returns the user of `connection`. If that has no client, starts one that knows the members of `partition`.
-    fn prepare_user_client(&mut self, connection: ConnectionId, partition: PartitionId) -> UserName {
-        let identity = self.get_identity(connection);
-        let user = (identity != Identity::Unrestricted).then(|| self.get_user_name(identity).to_owned());
+    fn prepare_user_client(&mut self, connection: ConnectionId, partition: PartitionId) -> Principal {
+        let user = match self.get_identity(connection) {
+            _ if connection == PEER_CONNECTION_ID => Principal::Server,
+            identity @ Identity::User(_) => Principal::User(self.get_user_name(identity).to_owned()),
+            Identity::Unrestricted | Identity::Unauthenticated => Principal::Anonymous,
+        };
         let Forwarding { sessions, random, .. } = &mut self.forwarding;
         sessions.clients.entry(user.clone()).or_insert_with(|| {
             let map = self.replicator.get_map();
@@ -440,7 +441,7 @@ impl Server {
                 tunnels.values().for_each(|tunnel| tunnel.close_tunnel(host));
                 return false;
             }
-            let (user, refused_connections) = (user.as_deref(), Vec::new());
+            let refused_connections = Vec::new();
             let mut transport =
                 TunnelTransport { host, map, header, user, random, tunnels, refused_connections };
             let client_deadline = core.finish_turn(now, &mut transport, &mut |token, result| {

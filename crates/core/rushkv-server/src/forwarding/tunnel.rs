@@ -30,12 +30,20 @@ pub(super) enum TunnelEnd {
     Server,
 }
 
+/// Whose requests a tunnel carries.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(super) enum Principal {
+    /// The clients of a server that has no users.
+    Anonymous,
+    /// A user whose password the sending server has verified.
+    User(String),
+    /// The sending server itself.
+    Server,
+}
+
 #[derive(Serialize, Deserialize)]
 pub(super) enum TunnelMessage<'a> {
-    /// `user` is absent if the sender has no users.
-    Open {
-        user: Option<&'a str>,
-    },
+    Open(Principal),
     /// `bytes` start at `offset` in their stream. The sender has consumed `consumed_bytes` of the opposite stream.
     Data {
         offset: u64,
@@ -126,7 +134,7 @@ impl Tunnel {
     ) -> Option<&'a [u8]> {
         let (offset, consumed_bytes, bytes) = match message {
             TunnelMessage::Data { offset, consumed_bytes, bytes } => (offset, consumed_bytes, bytes),
-            TunnelMessage::Open { .. } => return Some(&[]),
+            TunnelMessage::Open(_) => return Some(&[]),
             TunnelMessage::Close => return None,
         };
         if offset > self.received_bytes || consumed_bytes > self.sent_bytes {
@@ -165,7 +173,7 @@ impl Server {
         else {
             let tunnel = Tunnel::new(id, self.create_peer(sender), TunnelEnd::Client);
             return match message {
-                TunnelMessage::Open { user } => self.accept_tunnel(host, tunnel, user),
+                TunnelMessage::Open(principal) => self.accept_tunnel(host, tunnel, &principal),
                 TunnelMessage::Data { .. } => tunnel.close_tunnel(host),
                 TunnelMessage::Close => {}
             };
@@ -188,7 +196,7 @@ impl Server {
         }
     }
 
-    fn accept_tunnel(&mut self, host: &mut dyn Host, tunnel: Tunnel, user: Option<&str>) {
+    fn accept_tunnel(&mut self, host: &mut dyn Host, tunnel: Tunnel, principal: &Principal) {
         if self.clients.get_connection_count() >= self.settings.max_connections {
             return tunnel.close_tunnel(host);
         }
@@ -200,9 +208,16 @@ impl Server {
         self.accept_connection(host, id, &tunnel.peer.address);
         let Some(connection) = self.clients.modify_connection(id) else { return tunnel.close_tunnel(host) };
         connection.tunnel = Some(Box::new(tunnel));
-        // The other server has verified the password. A user that this server lacks stays unauthenticated.
-        if let Some(index) = self.settings.users.iter().position(|each| Some(&*each.name) == user) {
-            self.clients.set_identity(id, Identity::User(index), self.now);
+        let identity = match principal {
+            Principal::Anonymous => None,
+            Principal::User(name) => {
+                self.settings.users.iter().position(|user| user.name == *name).map(Identity::User)
+            }
+            Principal::Server => Some(Identity::Unrestricted),
+        };
+        // Otherwise the connection keeps the identity of any client that has sent no password.
+        if let Some(identity) = identity {
+            self.clients.set_identity(id, identity, self.now);
         }
     }
 

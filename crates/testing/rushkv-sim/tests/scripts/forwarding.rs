@@ -107,7 +107,6 @@ fn pipelines_with_pauses_are_applied_once_through_drains_and_unreliable_frames()
                 script.run_for(3_000);
             }
             assert!(script.count_probe("server_request_forwarded") > 100);
-            assert!(script.count_probe("sim_library_pipeline_repeated") > 0);
             assert_eq!(script.count_probe("sim_library_pipeline_failed"), 0);
         });
     }
@@ -220,7 +219,7 @@ fn new_primary_refuses_the_rest_of_a_redirected_burst() {
 
 #[test]
 #[should_panic(expected = "the rest of the pipeline got 1")]
-fn known_issue_new_primary_executes_the_rest_of_a_pipeline_that_paused_between_requests() {
+fn known_issue_new_primary_executes_the_rest_of_a_short_pipeline_that_paused_between_requests() {
     let mut script = Script::start_cluster(1, |_| {});
     let [primary, backups @ ..] = script.get_members();
     let sessions = backups.map(|backup| script.open_session(backup));
@@ -287,6 +286,22 @@ fn request_that_precedes_a_logged_write_of_its_pipeline_gets_no_retryable_error(
             assert_eq!([(); 4].map(|()| script.read_session_text(session)), expected);
         });
     }
+}
+
+#[test]
+fn read_behind_a_write_that_the_next_primary_commits_is_answered() {
+    run_adjusted_script(use_long_lease, |script| {
+        let [primary, backups @ ..] = script.get_members();
+        let session = script.open_session(primary);
+        assert_eq!(script.execute_in_session(session, "EXISTS {a}"), "0");
+        let senders: Vec<_> = MANAGERS.into_iter().chain(backups).collect();
+        script.impair_link(&senders, &[primary], LinkEffect::Drop, 1_000);
+        script.send_lines(session, "INCR {a}\nGET {a}");
+        script.run_for(5);
+        script.impair_link(&[primary], &senders, LinkEffect::Drop, 1_000);
+        assert_eq!([(); 2].map(|()| script.read_session_text(session)), ["1", "1"]);
+        assert_ne!(script.get_primary(), primary);
+    });
 }
 
 #[test]
@@ -372,6 +387,26 @@ fn forwarded_transaction_that_has_lost_its_watch_is_refused() {
 }
 
 #[test]
+fn former_primary_returns_the_item_of_a_pop_that_its_successor_has_committed() {
+    run_adjusted_script(use_long_lease, |script| {
+        let [primary, backups @ ..] = script.get_members();
+        let session = script.open_session(primary);
+        assert_eq!(script.execute_in_session(session, "RPUSH {a} item"), "1");
+        // The backups log the pop, and one of them commits it as the next primary.
+        let senders: Vec<_> = MANAGERS.into_iter().chain(backups).collect();
+        script.impair_link(&senders, &[primary], LinkEffect::Drop, 1_000);
+        script.send_lines(session, "BLPOP {a} 0");
+        script.run_for(5);
+        script.impair_link(&[primary], &senders, LinkEffect::Drop, 995);
+        script.simulation.world.close_client_end(session);
+        script.wait_for_probe("server_items_returned");
+        assert_ne!(script.get_primary(), primary);
+        let session = script.open_session(script.get_primary());
+        assert_eq!(script.execute_in_session(session, "LPOP {a}"), "item");
+    });
+}
+
+#[test]
 fn forwarded_reply_has_the_protocol_of_its_connection() {
     let mut script = Script::start_cluster(1, add_server);
     let (_, session) = start_forwarding(&mut script);
@@ -393,7 +428,14 @@ fn replica_read_sees_the_forwarded_write_of_its_pipeline_and_reaches_the_primary
     });
 }
 
-/// Stops the primary, and returns a session whose latest request it has forwarded, in the second half of its remaining time.
+/// Sends 100 copies of `command`, which can fill a TCP segment, and returns their replies without consecutive duplicates.
+fn execute_long_burst(script: &mut Script, session: ConnectionId, command: &str) -> Vec<String> {
+    let mut replies = execute_pipeline(script, session, &[command; 100].join("\n"));
+    replies.dedup();
+    replies
+}
+
+/// Stops the primary, and returns a session whose writes it has forwarded, in the second half of its remaining time.
 fn forward_during_stop(script: &mut Script) -> ConnectionId {
     let primary = script.get_primary();
     let session = script.open_session(primary);
@@ -403,27 +445,78 @@ fn forward_during_stop(script: &mut Script) -> ConnectionId {
     assert_eq!(script.execute_in_session(session, "GET {a}"), "1");
     script.simulation.world.write_to_server(session, b"INCR {a}\nINCR ");
     assert_eq!(script.read_session_text(session), "2");
-    script.run_for(300);
+    script.run_for(260);
     assert_eq!(script.execute_in_session(session, "{a}"), "3");
     session
 }
 
 #[test]
-fn stopping_server_finishes_a_pipeline_that_arrives_in_parts_and_redirects_the_next() {
+fn stopping_server_forwards_until_the_bursts_show_where_pipelines_end() {
     run_script(|script| {
-        let session = forward_during_stop(script);
-        assert_eq!(execute_pipeline(script, session, "INCR {a}\nINCR {a}"), ["4", "5"]);
-        assert_eq!(execute_pipeline(script, session, "INCR {a}\nINCR {a}"), ["MOVED"; 2]);
+        let primary = script.get_primary();
+        let session = script.open_session(primary);
+        assert_eq!(execute_long_burst(script, session, "SET {a} 1"), ["OK"]);
+        script.inject_fault(&[primary], FaultKind::Shutdown, 3_000);
+        script.run_for(300);
+        assert_ne!(script.get_primary(), primary);
+        let replies = [(); 3].map(|()| execute_long_burst(script, session, "SET {a} 1").concat());
+        assert_eq!(replies, ["OK", "OK", "MOVED"]);
     });
 }
 
 #[test]
 #[should_panic(expected = "the last request of the pipeline got MOVED")]
-fn known_issue_stopping_server_redirects_a_pipeline_that_pauses_between_requests() {
+fn known_issue_stopping_server_redirects_a_short_pipeline_that_pauses_between_requests() {
     let mut script = Script::start_cluster(1, |_| {});
     let session = forward_during_stop(&mut script);
     let reply = script.execute_in_session(session, "INCR {a}");
     assert!(reply == "4", "the last request of the pipeline got {reply}");
+}
+
+#[test]
+fn request_that_cannot_be_forwarded_fails_once_behind_a_burst_that_can_have_filled_a_segment() {
+    for (has_upgrade, command) in [(true, "SET {a} 2"), (false, "BLPOP {a}:absent 0")] {
+        let mut script = Script::start_cluster(1, |plan| {
+            (plan.topology.server_count, plan.has_upgrade) = (4, has_upgrade)
+        });
+        let session = script.open_session(script.get_primary());
+        assert_eq!(execute_long_burst(&mut script, session, "SET {a} 1"), ["OK"]);
+        drain_primary(&mut script, 3_000);
+        script.run_for(600);
+        assert_eq!(
+            [(); 2].map(|()| execute_long_burst(&mut script, session, command).concat()),
+            ["TIMEDOUT", "MOVED"]
+        );
+    }
+}
+
+#[test]
+fn new_primary_refuses_one_burst_behind_a_redirected_one_that_can_have_filled_a_segment() {
+    run_script(|script| {
+        let [primary, backups @ ..] = script.get_members();
+        let sessions = backups.map(|backup| script.open_session(backup));
+        for session in sessions {
+            assert_eq!(script.execute_in_session(session, "GET {a}"), "MOVED");
+            assert_eq!(execute_long_burst(script, session, "SET {a} 1"), ["MOVED"]);
+        }
+        script.inject_fault(&[primary], CRASH, 5_000);
+        script.run_for(3_000);
+        let session = sessions[usize::from(script.get_primary() == backups[1])];
+        assert_eq!(
+            [(); 2].map(|()| execute_long_burst(script, session, "SET {a} 2").concat()),
+            ["TRYAGAIN", "OK"]
+        );
+    });
+}
+
+#[test]
+fn forwarded_writes_get_a_version_each() {
+    let mut script = Script::start_cluster(1, add_server);
+    let (_, session) = start_forwarding(&mut script);
+    let initial_version: u64 = script.execute_in_session(session, "RKV.VERSION {a}").parse().unwrap();
+    assert_eq!(execute_long_burst(&mut script, session, "SET {a} 1"), ["OK"]);
+    let version: u64 = script.execute_in_session(session, "RKV.VERSION {a}").parse().unwrap();
+    assert!(version >= initial_version + 100, "the version went from {initial_version} to {version}");
 }
 
 #[test]

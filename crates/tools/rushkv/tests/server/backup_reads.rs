@@ -43,12 +43,9 @@ fn backup_answers_with_the_latest_write_also_while_its_primary_is_frozen() {
     let primary = find_primary(&cluster);
     let backup = &find_backups(&cluster, &primary)[0];
     let (mut writer, mut reader) = (PlainClient::connect(&primary), PlainClient::connect(backup));
-    reader.assert_replies(&[
-        ("GET key", "-MOVED"),
-        ("READONLY", "OK"),
-        ("GET key", "nil"),
-        ("DEL key", "-MOVED"),
-    ]);
+    for step in [("GET key", "-MOVED"), ("READONLY", "OK"), ("GET key", "nil"), ("DEL key", "-MOVED")] {
+        reader.assert_replies(&[step]);
+    }
     for count in 1..=200 {
         writer.assert_replies(&[("INCR key", &count.to_string())]);
         reader.assert_replies(&[("GET key", &count.to_string())]);
@@ -67,31 +64,13 @@ fn backup_answers_with_the_latest_write_also_while_its_primary_is_frozen() {
 }
 
 #[test]
-fn backup_names_the_primary_with_moved_once_and_then_sends_its_reads_there_with_ask() {
-    let cluster = start_cluster_without_failover();
-    let primary = find_primary(&cluster);
-    let mut reader = PlainClient::connect(&find_backups(&cluster, &primary)[0]);
-    let script = "EVAL_RO return(1) 1 key";
-    reader.assert_replies(&[
-        ("CLIENT SETINFO LIB-NAME redis-py(unordered)", "OK"),
-        ("READONLY", "OK"),
-        (script, "-MOVED"),
-    ]);
-    // Each new revision of the map causes one more `MOVED`.
-    let reply = (0..10).map(|_| reader.execute_command(script)).find(|reply| !reply.starts_with("-MOVED"));
-    assert_eq!(reply, Some(format!("-ASK 12539 {primary}")));
-    reader.assert_replies(&[("DEL key", "-MOVED")]);
-    PlainClient::connect(&primary).assert_replies(&[("ASKING", "OK"), (script, "1")]);
-}
-
-#[test]
-fn backup_sends_no_ask_to_ioredis_or_an_unnamed_library() {
+fn backup_forwards_the_reads_that_need_the_primary() {
     let cluster = start_cluster_without_failover();
     let mut reader = PlainClient::connect(&find_backups(&cluster, &find_primary(&cluster))[0]);
-    for command in ["READONLY", "CLIENT SETINFO LIB-NAME ioredis"] {
-        reader.assert_replies(&[(command, "OK")]);
-        reader.assert_replies(&[("EVAL_RO return(1) 1 key", "-MOVED"); 10]);
+    for step in [("READONLY", "OK"), ("DEL key", "-MOVED")] {
+        reader.assert_replies(&[step]);
     }
+    reader.assert_replies(&[("EVAL_RO return(1) 1 key", "1"); 200]);
 }
 
 #[test]

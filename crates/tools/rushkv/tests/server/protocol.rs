@@ -121,7 +121,10 @@ fn each_key_is_served_and_counted_by_one_server_and_scanned_by_all() {
     let keys: Vec<_> = (0..900).map(|index| format!("key:{index}")).collect();
     let commands: Vec<_> = keys.iter().map(|key| format!("SET {key} 1")).collect();
     let mut clients: Vec<_> = addresses.iter().map(|address| PlainClient::connect(address)).collect();
-    let replies: Vec<_> = clients.iter_mut().map(|client| client.execute_pipeline(&commands)).collect();
+    // A server would forward the start of a pipeline.
+    let execute_commands =
+        |client: &mut PlainClient| commands.iter().map(|command| client.execute_command(command)).collect();
+    let replies: Vec<Vec<_>> = clients.iter_mut().map(execute_commands).collect();
     for (address, client) in addresses.iter().zip(&mut clients) {
         let is_owned = |index: &usize| {
             let get_owner = |server_index: usize| {

@@ -41,7 +41,7 @@ pub fn wait_for_parked_requests(client: &mut PlainClient, expected_count: u64) {
 }
 
 #[test]
-fn isolated_primary_holds_requests_and_redirects_them_afterwards() {
+fn isolated_primary_holds_requests_and_forwards_them_afterwards() {
     let cluster = start_single_partition_cluster(&["--server-option=late-write-timeout=90000"]);
     let primary = find_primary(&cluster);
     let (mut client, mut observer) = (PlainClient::connect(&primary), PlainClient::connect(&primary));
@@ -60,12 +60,8 @@ fn isolated_primary_holds_requests_and_redirects_them_afterwards() {
     client.stream.write_all(b"GET key\r\nAPPEND key suffix\r\nPING\r\n").unwrap();
     wait_for_parked_requests(&mut observer, 2);
     cluster.set_faults(&primary_name, &[]).unwrap();
-    for _ in 0..2 {
-        let reply = client.read_reply().unwrap();
-        assert!(parse_redirect(&reply).is_some_and(|address| address != primary), "{reply}");
-    }
-    assert_eq!(client.read_reply().unwrap(), "PONG");
-    assert_eq!(execute_with_retries(backup, "GET key"), "new");
+    assert_eq!([(); 3].map(|()| client.read_reply().unwrap()), ["new", "9", "PONG"]);
+    assert_eq!(execute_with_retries(backup, "GET key"), "newsuffix");
 }
 
 #[test]

@@ -21,9 +21,9 @@ fn script_cache_belongs_to_one_server_and_long_scripts_run_in_jobs() {
         PlainClient::connect(&cluster.get_node(&list_other_servers(&cluster, &primary)[0]).address);
     backup.assert_replies(&[
         (&format!("SCRIPT EXISTS {digest}"), "[0]"),
-        (&format!("EVALSHA {digest} 1 {{q}} 1"), "-MOVED"),
         ("SCRIPT LOAD (", "-ERR Error compiling script"),
     ]);
+    backup.assert_replies(&[(&format!("EVALSHA {digest} 1 {{q}} 1"), "-MOVED")]);
 
     let mut consumer = PlainClient::connect(&primary);
     consumer.stream.write_all(b"BLPOP {q}:jobs 0\r\n").unwrap();

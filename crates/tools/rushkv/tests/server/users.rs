@@ -36,6 +36,17 @@ fn assert_cursors_are_masked(connect_user: impl Fn(&str) -> PlainClient) {
     }
 }
 
+/// Requires that the scripts which another server forwards keep the key prefix of their user. Returns the address of the primary.
+fn check_forwarded_scripts(addresses: &[String], connect_user: impl Fn(&str) -> PlainClient) -> String {
+    let reply = connect_user(&addresses[0]).execute_command("GET {u}:inbox");
+    let primary = parse_redirect(&reply).unwrap_or(&addresses[0]);
+    connect_user(addresses.iter().find(|&address| address != primary).unwrap()).assert_replies(&[
+        (r#"EVAL "return redis.call('EXISTS', '{u}:inbox')" 1 {u}:inbox"#, "0"),
+        (r#"EVAL "return redis.call('EXISTS', '{u}:secret')" 1 {u}:inbox"#, "-NOPERM"),
+    ]);
+    primary.to_owned()
+}
+
 #[test]
 fn users_get_only_their_role_and_their_keys() {
     let temporary_directory = create_memory_directory();
@@ -53,9 +64,8 @@ fn users_get_only_their_role_and_their_keys() {
         client.assert_replies(&[(&format!("AUTH {user} {}", read_password(user)), "OK")]);
         client
     };
-    let address = cluster.list_addresses().remove(0);
-    let reply = connect_user(&address, "admin").execute_command("GET key");
-    let primary = parse_redirect(&reply).unwrap_or(&address);
+    let addresses = cluster.list_addresses();
+    let primary = &check_forwarded_scripts(&addresses, |address| connect_user(address, "inbox"));
 
     let mut client = PlainClient::connect(primary);
     client.assert_replies(&[
