@@ -114,6 +114,7 @@ class UpgradeTest(unittest.TestCase):
             self.assert_versions(0, 1)
             backup_step_counts = [load.step_count for load in self.proxy_loads]
             cluster.run_admin("backup", self.directory / "backup")
+            self.assertIn("upgrade finalize", cluster.try_admin("restore", self.directory / "backup").stderr)
 
             # After SIGKILL, the previous release replays the log that this one has written.
             self.restart_nodes([last_server], PREVIOUS, signal.SIGKILL)
