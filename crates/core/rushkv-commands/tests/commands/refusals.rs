@@ -111,6 +111,12 @@ fn library_function_is_never_taken_for_an_absent_optional_argument() {
 }
 
 #[test]
+fn sort_uses_the_default_order_if_its_comparator_is_nil() {
+    let source = "local items = {2, 1} table.sort(items, nil) return items";
+    assert_eq!(run_script(&mut Partition::default(), source), "*2 :1 :2");
+}
+
+#[test]
 fn json_settings_end_with_their_run() {
     let mut partition = Partition::default();
     let source = "local text = cjson.encode({1.2345, cjson.decode('[]')})

@@ -247,3 +247,14 @@ fn known_issue_read_of_a_newly_expired_key_needs_a_backup() {
         assert_eq!(script.read_session_text(session), "0", "the read of the expired key failed");
     });
 }
+
+#[test]
+fn backup_redirects_the_reads_of_redis_py_unless_its_name_permits_any_order() {
+    run_script(|script| {
+        for (library_name, expected) in [("redis-py", "MOVED"), ("redis-py(unordered)", "0")] {
+            let session = script.open_library_session(script.get_members()[1], library_name);
+            assert_eq!(script.execute_in_session(session, "READONLY"), "OK");
+            assert_eq!(script.execute_in_session(session, "EXISTS {x}"), expected, "{library_name}");
+        }
+    });
+}

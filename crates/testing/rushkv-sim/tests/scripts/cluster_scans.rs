@@ -43,7 +43,8 @@ fn scan_to_end(script: &mut Script, session: ConnectionId, cursor: &str, mut key
     while cursor != "0" {
         cursor = scan_page(script, session, &cursor, &mut keys);
     }
-    BTreeSet::from_iter(&keys).len()
+    assert_eq!(BTreeSet::from_iter(&keys).len(), keys.len(), "one scan returned a key twice");
+    keys.len()
 }
 
 /// Replaces the primary through `fault`, and waits until it is a backup.
