@@ -12,6 +12,7 @@ a power loss that kills a server, a suspended laptop, a client that exits. A tim
 | Case | Reason | Refusal that was considered |
 |---|---|---|
 | Two old disks, or old managers with most servers (B1) | No running node has a trace of the write | Waiting for all members needs an operator after each power loss that kills a server, and still fails with three old disks. A commit floor in the path of each write only enlarges the set that must be rolled back |
+| Old managers beside the directory of a server that was removed later (B1) | That directory is one more old disk, and no running node knows of the removal | None |
 | The last copy is lost (B2) | The bytes do not exist | |
 | The only full copy beside a log replica is lost (B2) | The earlier data has then lost three disks. The later writes remain, the partition refuses requests, and a forced recovery keeps them for an export | Holding writes until the copy ends saves none of the earlier data. The first argument did not cover the later writes, which were deleted; it stands only since they are kept |
 | A forced recovery beside a live primary | A server that is cut off looks like a lost one | Built: the recovery is refused until the operator removes that server |
@@ -35,6 +36,7 @@ These are known issues.
 
 | Case | Why it could be prevented |
 |---|---|
+| Old managers miss a failover whose few witnesses are down, and the replaced member takes over | The runs look alike, but the takeover could be refused while both other members have been silent since all managers restarted. That takes three faults, and one restarted log already waits for an operator |
 | The return of an item recreates a deleted key | A pop of the last item and a `DEL` leave the same data, but the primary executes the `DEL`, and could cancel the return |
 | A direct connection loses its items if the primary changes before their return | The former primary knows that it wrote no reply. The proxy returns them in the same case |
 | A write outlasts the library's timeout without a stall | The server knows its age, and could refuse it before it starts |
