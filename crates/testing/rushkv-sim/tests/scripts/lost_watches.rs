@@ -89,7 +89,9 @@ fn transaction_is_checked_unless_its_library_detects_a_lost_watch() {
     let session = watch_key(&mut script, "{w}");
     script.simulation.world.close_client_end(session);
     change_key(&mut script, "{w}");
-    for (library_name, expected) in [("redis-py", COMMITTED), ("valkey-py", COMMITTED), ("jedis", "UNCERTAIN")] {
+    for (library_name, expected) in
+        [("redis-py", COMMITTED), ("valkey-py", COMMITTED), ("jedis", "UNCERTAIN")]
+    {
         let session = script.open_library_session(script.get_primary(), library_name);
         assert_eq!(execute_transaction(&mut script, session), expected, "{library_name}");
     }
