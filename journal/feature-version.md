@@ -48,7 +48,7 @@ so the version arrives before the routes.
   The simulated old release is the new code with a lower limit, so the oracle compares variant indexes and format bytes with those of 0.3.0. It does not inspect messages that 0.3.0 may simply drop.
 - The golden bytes come from a build of bdb8bec that printed what it encoded in the simulator. Hand-written values would have needed constructors for private types in both trees.
 - `tests/upgrade` uses real processes. In 14 runs on a shared machine with 32 vCPUs, at load averages of about 20 to 40, the longest request took 48, 76, 44, 20, 20, 38, 102, 40, 35, 32, 76, 38, 208
-  and 40 ms (measured). The two above the target of 100 ms were not traced to a step. The finalization took 0.4 to 0.9 s. With 300 servers and
+  and 40 ms (measured). Two more runs, at load averages up to about 70, took 646 and 65 ms. The three above the target of 100 ms were not traced to a step. The finalization took 0.4 to 0.9 s. With 300 servers and
   64 partitions, the finalization took 0.67 s in each of three seeds (simulated).
 - The suite builds bdb8bec against the workspace's `librocksdb.a` (`ROCKSDB_LIB_DIR`). That took 700 CPU-seconds, and 189 s with four jobs (measured once). A shared target directory would have replaced the
   executable under test and held cargo's lock. One run takes about 60 s, so `scripts/test` starts it in the background.

@@ -140,10 +140,12 @@ pub struct ClusterStatus {
     /// Copies and role swaps that are in progress or planned.
     pub pending_moves: u64,
     /// Further moves that wait until the servers with `stable_in_seconds` are stable.
+    #[serde(default)]
     pub postponed_moves: u64,
     /// The balancer is paused.
     pub is_balance_paused: bool,
     /// Some partition has reported no rate to this leader yet, so the rates are too low.
+    #[serde(default)]
     pub is_load_unknown: bool,
     /// The address of the manager leader.
     pub manager_leader: Address,
@@ -237,12 +239,16 @@ pub struct PartitionStatus {
     /// The primary reports that it serves, and it has a working backup.
     pub is_serving: bool,
     /// It does not serve, and not merely because its primary or the manager leader has just changed.
+    #[serde(default)]
     pub is_unavailable: bool,
     /// Its backups work and keep a primary that the managers do not hear, so it may serve despite `is_unavailable`.
+    #[serde(default)]
     pub is_service_unknown: bool,
     /// A member's disk is full, so it refuses writes that add data.
+    #[serde(default)]
     pub has_full_disk: bool,
     /// The working members that hold all its data.
+    #[serde(default)]
     pub full_copy_count: usize,
     /// Reads and writes per second at its primary.
     pub operation_rate: u64,
