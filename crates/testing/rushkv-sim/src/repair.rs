@@ -46,7 +46,7 @@ impl Simulation {
             if violation.kind != ViolationKind::Convergence || self.world.now >= deadline {
                 return Err(violation);
             }
-            self.discard_quarantined_replicas();
+            self.discard_quarantined_replicas()?;
             self.rebuild_unverifiable_managers()?;
             let partitions = self.list_stuck_partitions()?;
             if !partitions.is_empty() {
@@ -75,7 +75,7 @@ impl Simulation {
     }
 
     /// Lets each damaged store be emptied although it has superseded replicas, as its log advises.
-    fn discard_quarantined_replicas(&mut self) {
+    fn discard_quarantined_replicas(&mut self) -> Result<(), Violation> {
         for machine in self.cluster.get_servers() {
             let disk = self.world.machines[machine].device.get_storage().disk;
             if matches!(self.cluster.nodes[machine], Some(ClusterNode::Quarantine(_)))
@@ -86,8 +86,11 @@ impl Simulation {
                 injector
                     .begin_outages(&mut scope, &[Outage { target, kind: OutageKind::Stop(StopKind::Crash) }]);
                 self.injector.end_outages(&mut self.world);
+                // The next preview must include what the managers learn from the restarted process.
+                self.run_until(self.world.now + DETECTION_DELAY)?;
             }
         }
+        Ok(())
     }
 
     /// Stops the servers with a damaged table for the duration of a recovery, as the refusal of `admin recover` advises.
