@@ -23,7 +23,10 @@ OTHER_TAGS = "bcd"
 
 def run_probe(address: str, tags: str, pipe: Pipe) -> None:
     """Answers each message with the slowest INCR since the last one, in seconds."""
-    clients = [(Connection(address), encode_pipeline([["INCR", f"{{{tag}}}counter"]])) for tag in tags]
+    clients = [
+        (connect_to_primary(address, f"{{{tag}}}"), encode_pipeline([["INCR", f"{{{tag}}}counter"]]))
+        for tag in tags
+    ]
     slowest_s = 0.0
     while True:
         for client, pipeline in clients:
@@ -49,7 +52,7 @@ def prepare_mset(address: str, value_bytes: int) -> Callable[[], None]:
 
 
 def prepare_value_stream(address: str) -> Callable[[], None]:
-    client, value = Connection(address), "x" * (8 << 20)
+    client, value = connect_to_primary(address, "{t}"), "x" * (8 << 20)
     write, read = encode_pipeline([["SET", "{t}value", value]]), encode_pipeline([["GET", "{t}value"]])
     expected_reply = f"${len(value)}\r\n{value}\r\n".encode()
 
@@ -62,7 +65,7 @@ def prepare_value_stream(address: str) -> Callable[[], None]:
 
 
 def prepare_stalled_readers(address: str) -> Callable[[], None]:
-    client = Connection(address)
+    client = connect_to_primary(address, "{t}")
     check_reply(client.send_to_primary(encode_pipeline([["SET", "{t}page", "x" * 100_000]])), b"+OK\r\n")
     pipeline = encode_pipeline([["GET", "{t}page"]] * 200)
 

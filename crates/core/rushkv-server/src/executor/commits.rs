@@ -17,6 +17,7 @@ use rushkv_types::{Duration, EntryId, Instant, PartitionId, Slot, Version};
 
 use crate::admin::slow_log::RequestSummary;
 use crate::executor::request::{Operation, Origin, Request, RequestHeader};
+use crate::forwarding::tunnel::is_tunnel;
 use crate::frontend::reply_queue::ReplyBytes;
 use crate::{HashMap, Server, ServerSettings, create_hash_map};
 
@@ -165,6 +166,12 @@ impl Server {
             if !reply.is_read {
                 connection.resend_risk.record_write();
             }
+        }
+        // The forwarding server can report this write as uncertain at any time.
+        if let Dependency::OwnEntry(entry) = dependency
+            && is_tunnel(reply.origin.connection)
+        {
+            self.outages.record_uncertain_write(header.partition, entry.version);
         }
         self.waiting.add_uncommitted_reply(reply.origin, header.partition);
         self.uncommitted.reply_count += 1;

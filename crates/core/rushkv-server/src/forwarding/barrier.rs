@@ -11,7 +11,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use rushkv_types::driver::{ConnectionId, Host};
-use rushkv_types::{Address, Duration, FeatureVersion, Instant, PartitionId, Slot};
+use rushkv_types::{Address, Duration, FeatureVersion, Instant, PartitionId, Slot, get_slot_range};
 
 use super::{Message, Peer};
 use crate::Server;
@@ -242,12 +242,14 @@ impl Server {
                 flush.request_count = Some(self.forwarding.sessions.request_count);
             }
             let partition_count = self.replicator.get_map().get_partition_count();
-            let is_complete = flush.request_count.is_some_and(|count| {
-                self.forwarding
-                    .sessions
-                    .iter_connections(partition, partition_count)
-                    .all(|(_, oldest)| oldest >= count)
-            });
+            let is_complete =
+                !self.forwarding.sessions.has_uncertain_write(get_slot_range(partition, partition_count))
+                    && flush.request_count.is_some_and(|count| {
+                        self.forwarding
+                            .sessions
+                            .iter_connections(partition, partition_count)
+                            .all(|(_, oldest)| oldest >= count)
+                    });
             if is_complete {
                 flush.primary.send_message(host, &Message::FlushReply { id, partition, is_complete });
             } else if self.now - flush.started_at < FLUSH_TIMEOUT {

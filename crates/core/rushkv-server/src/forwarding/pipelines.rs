@@ -23,11 +23,13 @@ const MIN_SEGMENT_BYTES: usize = 512;
 /// The number of consecutive long bursts of one read each which show that the network does not split the client's pipelines.
 const WHOLE_BURST_COUNT: u8 = 3;
 /// The memory of one slot in the tables of [`Pipelines`].
-const SLOT_ENTRY_BYTES: usize = 24;
+const SLOT_ENTRY_BYTES: usize = 32;
 
 /// The relation of a request with keys to the earlier ones of its RESP connection.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct PipelinePosition {
+    /// The number of earlier requests.
+    number: u64,
     burst: u32,
     pub(super) slot: Slot,
     pub(super) is_write: bool,
@@ -65,6 +67,8 @@ struct Rejection {
     burst: u32,
     /// Whether the library repeats the request, or an earlier one in the same burst.
     is_repeated: bool,
+    /// The lowest number of a repeated request. Logged writes that a new primary has discarded are rejected after later requests.
+    first_repeated_number: u64,
     is_write: bool,
     /// Whether the rejection ends with its burst even if that is open-ended. The client could otherwise be refused forever.
     is_final: bool,
@@ -73,6 +77,7 @@ struct Rejection {
 /// The pipelines of one connection.
 #[derive(Default)]
 pub(crate) struct Pipelines {
+    request_count: u64,
     burst: u32,
     has_unread_input: bool,
     burst_input: BurstInput,
@@ -141,7 +146,9 @@ impl Pipelines {
         self.burst_input.request_count += 1;
         self.has_overlapped |=
             has_following_input || self.has_unread_input || self.burst_input.request_count > 1;
+        self.request_count += 1;
         PipelinePosition {
+            number: self.request_count - 1,
             burst,
             slot,
             is_write,
@@ -154,7 +161,14 @@ impl Pipelines {
     /// Records that the request at `position` has got an error, after which its library repeats it if `is_repeated`.
     pub(super) fn record_rejection(&mut self, position: PipelinePosition, is_repeated: bool) {
         let earlier = self.find_repeated_rejection(position);
+        let former_number =
+            self.rejections.get(&position.slot).map_or(u64::MAX, |each| each.first_repeated_number);
         let rejection = Rejection {
+            first_repeated_number: if is_repeated {
+                former_number.min(position.number)
+            } else {
+                former_number
+            },
             burst: self.burst,
             is_repeated: is_repeated || earlier.is_some(),
             is_write: position.is_write || earlier.is_some_and(|earlier| earlier.is_write),
@@ -197,7 +211,7 @@ impl Pipelines {
     /// Returns whether a retryable error for the request at `position` would probably make its library repeat an applied write.
     pub(super) fn follows_applied_write(&self, position: PipelinePosition) -> bool {
         match self.rejections.get(&position.slot) {
-            Some(rejection) if rejection.is_repeated => false,
+            Some(rejection) if rejection.first_repeated_number < position.number => false,
             // Only one burst fails, because the client must get its redirect.
             Some(rejection) if position.count_bursts_since(rejection.burst) > 0 => {
                 position.follows_write_in_burst

@@ -24,6 +24,8 @@ use crate::executor::waiting::Wait;
 
 /// The number of forwarded requests that show in which slots the requests of a connection overlap.
 const OBSERVED_REQUEST_COUNT: u32 = 128;
+/// The same at a stopping server. A library that learns of the stop from another server can drop the requests in flight to this one.
+const STOPPING_OBSERVED_REQUEST_COUNT: u32 = 8;
 
 impl Server {
     /// Keeps the request behind the earlier ones of its client that were forwarded or rejected. Unless it may continue to its route,
@@ -44,6 +46,10 @@ impl Server {
         // A request with a ticket has passed these checks, and may have logged fragments.
         if header.ticket.is_some() {
             return Continue(());
+        }
+        // A redirect would let the request pass that write.
+        if self.forwarding.sessions.has_uncertain_write(slot..slot + 1) {
+            return Break(Some(self.forwarding.begin_wait(partition)));
         }
         if self.forwarding.sessions.find_slot_load(origin.connection, slot).is_some() {
             let is_forwarded =
@@ -139,8 +145,9 @@ impl Server {
             return position.continues_written_pipeline();
         }
         let load = self.forwarding.sessions.find_slot_load(origin.connection, slot);
-        let is_observed =
-            pipelines.get_forwarded_count(self.forwarding.demotion_count) >= OBSERVED_REQUEST_COUNT;
+        let observed_count =
+            if self.is_stopping() { STOPPING_OBSERVED_REQUEST_COUNT } else { OBSERVED_REQUEST_COUNT };
+        let is_observed = pipelines.get_forwarded_count(self.forwarding.demotion_count) >= observed_count;
         position.follows_write
             || load.is_some_and(|load| load.has_write || position.is_write)
             || pipelines.concurrent_slots.contains(&slot)

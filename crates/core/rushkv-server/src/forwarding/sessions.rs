@@ -3,7 +3,8 @@
 //! Each connection with unanswered forwarded requests has a *session*, whose [`Pipeline`] keeps their order within a slot and bounds the
 //! memory of their replies. The sessions of a user share one [`ClientCore`], which repeats calls exactly once over tunnels.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Range;
 
 use rushkv_client::{
     BatchId, CallError, CallResult, Cause, ClientCore, ClientSettings, Pipeline, ReplyAllowance, Transport,
@@ -78,6 +79,8 @@ struct UserClient {
 pub(super) struct Sessions {
     sessions: BTreeMap<ConnectionId, Session>,
     clients: BTreeMap<Principal, UserClient>,
+    /// The slots in which a write that has got `UNCERTAIN` can still take effect.
+    uncertain_slots: BTreeSet<Slot>,
     /// The number of requests that have been forwarded.
     pub request_count: u64,
 }
@@ -93,7 +96,13 @@ fn complete_call(sessions: &mut BTreeMap<ConnectionId, Session>, token: CallToke
 impl Sessions {
     #[inline]
     pub(super) fn has_requests(&self) -> bool {
-        !self.sessions.is_empty()
+        !self.sessions.is_empty() || !self.uncertain_slots.is_empty()
+    }
+
+    /// Returns whether a forwarded write in one of `slots` has got `UNCERTAIN`, and can still take effect.
+    #[inline]
+    pub(super) fn has_uncertain_write(&self, slots: Range<Slot>) -> bool {
+        !self.uncertain_slots.is_empty() && self.uncertain_slots.range(slots).next().is_some()
     }
 
     /// Returns the unanswered forwarded requests of `connection` in `slot`, if there are any.
@@ -297,12 +306,15 @@ impl Server {
             }
             self.charge_session(id);
         }
-        self.forwarding.sessions.sessions.retain(|_, session| !session.requests.is_empty());
+        let Sessions { sessions, clients, uncertain_slots, .. } = &mut self.forwarding.sessions;
+        sessions.retain(|_, session| !session.requests.is_empty());
+        uncertain_slots.retain(|&slot| clients.values().any(|client| client.core.has_uncertain_write(slot)));
         deadline.min(self.finish_client_turns(host))
     }
 
     fn deliver_forwarded_replies(&mut self, host: &mut dyn Host, id: ConnectionId) {
-        let session = self.forwarding.sessions.sessions.get_mut(&id).expect("the connection has a session");
+        let Sessions { sessions, uncertain_slots, .. } = &mut self.forwarding.sessions;
+        let session = sessions.get_mut(&id).expect("the connection has a session");
         let mut results = Vec::new();
         session.pipeline.drain_results(|(), result| {
             let request = session.requests.pop_front().expect("each step has a request");
@@ -311,6 +323,9 @@ impl Server {
             let is_slot_idle = load.request_count == 0;
             if is_slot_idle {
                 session.slot_loads.remove(&request.slot);
+            }
+            if matches!(result.as_ref().map_err(|error| &**error), Err(CallError::Uncertain(_))) {
+                uncertain_slots.insert(request.slot);
             }
             results.push((request, is_slot_idle, result.map(std::mem::take)));
         });
@@ -433,10 +448,13 @@ impl Server {
     /// Runs the timers and writes the output of each client, drops the idle ones, and returns the earliest deadline.
     fn finish_client_turns(&mut self, host: &mut dyn Host) -> Instant {
         let (now, map, header) = (self.now, self.replicator.get_map(), &self.encode_forwarding_header());
-        let Forwarding { sessions: Sessions { sessions, clients, .. }, random, .. } = &mut self.forwarding;
+        let Forwarding { sessions: Sessions { sessions, clients, uncertain_slots, .. }, random, .. } =
+            &mut self.forwarding;
         let mut deadline = Instant::NEVER;
         clients.retain(|user, UserClient { core, tunnels, last_used_at }| {
-            if now - *last_used_at >= CLIENT_IDLE_TIMEOUT && sessions.values().all(|each| each.user != *user)
+            if now - *last_used_at >= CLIENT_IDLE_TIMEOUT
+                && uncertain_slots.is_empty()
+                && sessions.values().all(|each| each.user != *user)
             {
                 tunnels.values().for_each(|tunnel| tunnel.close_tunnel(host));
                 return false;

@@ -55,7 +55,7 @@ pub(super) enum TunnelMessage<'a> {
 
 /// Returns whether `id` is that of the server end of a tunnel.
 #[inline]
-pub(super) fn is_tunnel(id: ConnectionId) -> bool {
+pub(crate) fn is_tunnel(id: ConnectionId) -> bool {
     id / TUNNEL_ID_FLAG == 1
 }
 

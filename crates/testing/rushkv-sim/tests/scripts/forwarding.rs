@@ -305,6 +305,24 @@ fn read_behind_a_write_that_the_next_primary_commits_is_answered() {
 }
 
 #[test]
+fn discarded_write_behind_an_applied_one_gets_no_redirect_although_a_later_request_has() {
+    run_script(|script| {
+        let [primary, backups @ ..] = script.get_members();
+        let session = script.open_session(primary);
+        script.simulation.world.write_to_server(session, b"INCR {a}\nINCR ");
+        assert_eq!(script.read_session_text(session), "1");
+        let others: Vec<_> = MANAGERS.into_iter().chain(backups).collect();
+        script.cut_link(&[primary], &others, 400);
+        script.send_lines(session, "{a}");
+        script.run_for(5);
+        script.send_lines(session, "EXISTS {b}\nBLPOP {a}:absent 0");
+        script.execute_command("SET {s}:a 1");
+        let replies = [(); 3].map(|()| script.read_session_text(session));
+        assert_eq!([&replies[0], &replies[2]], ["TIMEDOUT", "MOVED"]);
+    });
+}
+
+#[test]
 fn held_read_gets_no_retryable_error_if_a_write_waits_behind_it() {
     for (next_command, expected_code) in [("GET {p}", "TRYAGAIN"), ("DEL {p}", "TIMEDOUT")] {
         let mut script = Script::start_cluster(1, |_| {});
@@ -325,7 +343,36 @@ fn client_is_redirected_after_the_primary_has_been_unreachable_for_its_server() 
         let (former_primary, session) = start_forwarding(script);
         script.cut_link(&[former_primary], &[script.get_primary()], 5_000);
         assert_eq!(execute_pipeline(script, session, "INCR {a}\nGET {a}"), ["UNCERTAIN", "TIMEDOUT"]);
-        assert_eq!(script.execute_in_session(session, "INCR {a}"), "MOVED");
+        assert_eq!(script.execute_in_session(session, "INCR {b}"), "MOVED");
+    });
+}
+
+#[test]
+fn requests_wait_for_the_outcome_of_an_uncertain_forwarded_write() {
+    run_adjusted_script(add_server, |script| {
+        let (former_primary, session) = start_forwarding(script);
+        script.impair_link(&[former_primary], &[script.get_primary()], LinkEffect::Hold, 3_000);
+        assert_eq!(script.execute_in_session(session, "INCR {a}"), "UNCERTAIN");
+        assert_eq!(script.execute_in_session(session, "GET {a}"), "MOVED");
+        let direct_session = script.open_session(script.get_primary());
+        let value = script.execute_in_session(direct_session, "GET {a}");
+        script.run_for(3_000);
+        assert_eq!(script.execute_in_session(direct_session, "GET {a}"), value);
+    });
+}
+
+#[test]
+fn direct_read_waits_for_a_logged_forwarded_write_whose_server_is_gone() {
+    run_adjusted_script(add_server, |script| {
+        let (former_primary, session) = start_forwarding(script);
+        let [primary, backups @ ..] = script.get_members();
+        let direct_session = script.open_session(primary);
+        // The managers still confirm reads.
+        script.inject_fault(&backups, FaultKind::Freeze, 1_000);
+        script.send_lines(session, "INCR {a}");
+        script.run_for(5);
+        script.inject_fault(&[former_primary], CRASH, 3_000);
+        assert_eq!(script.execute_in_session(direct_session, "GET {a}"), "3");
     });
 }
 

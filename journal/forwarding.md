@@ -1,0 +1,49 @@
+# Forwarding after a planned change of primary
+
+## Problem
+
+Libraries mishandle `MOVED`. redis-rs repeats a whole pipeline, so its applied start is applied twice. ioredis and node-redis send new requests to the new primary before they have repeated
+all redirected ones. Release 0.3.0 answered with errors, chosen by library names and five timers. It still duplicated after a gap of 500 ms, and failed many requests.
+
+## Result
+
+Measured on one busy machine, one run per cell, with `tests/clients/test_planned_moves.py` repeated: each library appends numbers to one list, with and without reads of other keys.
+The "after" runs predate the limit of one write per batch. GLIDE ran through its Python binding before, and its Node.js binding after.
+
+| | 20 drains, 0.3.0 | After | 12 graceful restarts, 0.3.0 | After |
+|---|---|---|---|---|
+| Inversions, ioredis | 15 | 0 | 5 | 1 |
+| Inversions, node-redis | 21 | 0 | 14 | 3 |
+| Failed pipelines, redis-rs | 1,939 | 0 | 629 | 0 |
+| Any fault of redis-py or GLIDE, and any duplicate | 0 | 0 | 0 | 0 |
+
+Loopback does not split pipelines, so only the simulator shows the duplicates. The remaining inversions are those of clients with one slot, which must get `MOVED` before the exit.
+
+## Decisions
+
+| Question | Choice | Rejected |
+|---|---|---|
+| Transport | The native client over a byte stream in frames. The primary sees an ordinary connection, with its limits and permissions | One frame per call needs another retry loop. A real client connection needs the password, of which servers have only a hash |
+| Which request gets `MOVED` | One without an earlier write in its run, in a slot that has shown no concurrency | Only reads: clients that only write never move, and the writes behind such a read are reordered anyway |
+| Barrier | Per connection and slot, renewed by each forwarded write | Per partition: libraries move slot by slot. For every request: one forwarder would slow all clients |
+| A stopping server | Redirects at a burst boundary after half of its time | Forwarding until the exit: the close made libraries repeat pipelines or fail |
+| A redirected pipeline at a server that becomes the primary | `TRYAGAIN` while it seems to continue | Closing the connection: redis-py then repeats the writes of other slots. `MOVED` to itself: ioredis replaces the connection and repeats all its requests |
+| Versions | One write per batch | Shared entries, as in the proxy: the history check of a chaos run failed, because direct connections promise a version per write |
+
+## What went wrong
+
+- A server that regained a partition forwarded to itself, and its flush waited for its own barrier: stalls of 1 s, timeouts and duplicates with real libraries.
+- A duplicated `Open` frame reused a connection id, and the replies of the former connection caused a panic.
+- The simulated library found three duplicates: a read that ended the rejection of its burst, a read behind a write that the next primary committed, and discarded writes that were rejected after later requests.
+- An `UNCERTAIN` forwarded write took effect after a later direct read. The forwarder now holds its slot until the fence, and reads at the primary wait for logged forwarded writes.
+- Observing 128 requests at a stopping server let node-redis learn of the stop elsewhere and drop its requests, in 3 of 4 rolling restarts. With 8 it passed 3 of 3.
+
+## What no server can do
+
+- **Order after `MOVED`.** Request 2 is in flight behind the redirected request 1, and the library sends request 3 to the primary before it repeats 2. The servers receive the same bytes if the
+  application sent 3 first. Forwarding 2 would duplicate it in a pipeline of redis-rs. Without any `MOVED`, the client stays until the connection closes.
+- **Order across connections.** A request that is still in the network, or at a silent or dead server, cannot be told from one that is sent later.
+- **The end of a pipeline.** A pause between two requests of one pipeline looks like two pipelines. A server that cannot forward must eventually redirect, or its client never reaches the
+  primary. Likewise, a new primary must eventually stop refusing. Either moment can fall into such a pause.
+
+Blocking commands could be forwarded, but are not, because the return of their items needs the client's connection.
