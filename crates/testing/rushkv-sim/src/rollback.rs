@@ -16,6 +16,11 @@ const OBSERVATION_PERIOD: Time = 4 * SECOND;
 const STEP_DEADLINE: Time = 30 * SECOND;
 
 impl Simulation {
+    /// Ends the checks of replicas and maps, for a test in which two histories run at once.
+    pub fn ignore_histories(&mut self) {
+        (self.oracles.ignores_replicas, self.oracles.ignores_maps) = (true, true);
+    }
+
     /// Rolls the managers back, and leaves a cluster that serves.
     pub fn run_rollback_phase(&mut self, plan: &Plan, rollback: Rollback) -> Result<(), Violation> {
         let mut random = Random::new(plan.seed);

@@ -113,6 +113,8 @@ pub struct Oracles {
     departures: Departures,
     /// A test has exceeded the fault model, so the replicas may contradict the reference.
     pub ignores_replicas: bool,
+    /// The same for the managers' maps.
+    pub ignores_maps: bool,
     /// The server whose disk has an abandoned history, until it registers.
     pub forked_machine: Option<Endpoint>,
 }
@@ -145,6 +147,7 @@ impl Oracles {
             map_hashes: BTreeMap::new(),
             manager_revisions: vec![0; machine_count],
             ignores_replicas: false,
+            ignores_maps: false,
             forked_machine: None,
             departures: Departures::default(),
         }
@@ -219,7 +222,10 @@ impl Oracles {
         cluster: &mut Cluster,
         machine: Endpoint,
     ) -> Result<(), Violation> {
-        let Some(map) = cluster.get_manager(machine).map(Manager::get_map) else { return Ok(()) };
+        let Some(map) = cluster.get_manager(machine).map(Manager::get_map).filter(|_| !self.ignores_maps)
+        else {
+            return Ok(());
+        };
         if std::mem::replace(&mut self.manager_revisions[machine], map.revision) == map.revision {
             return Ok(());
         }

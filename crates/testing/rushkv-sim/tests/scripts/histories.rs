@@ -1,8 +1,9 @@
 //! Managers and servers that return with earlier disks, and so with another history of the map.
 
 use rushkv_manager::admin::{AdminReply, AdminRequest, RebuildOptions};
-use rushkv_sim::driver::{Device, Endpoint};
+use rushkv_sim::driver::{Device, Endpoint, SECOND};
 use rushkv_sim::plan::{Plan, Rollback};
+use rushkv_types::Epoch;
 use rushkv_types::storage::{WriteBatch, get_replica_prefix};
 use rushkv_types::superseded::SupersessionReason;
 
@@ -211,4 +212,40 @@ fn member_whose_digest_differs_from_two_equal_ones_leaves_and_keeps_its_data() {
         script.simulation.wait_for_health().unwrap();
         script.check_service();
     }
+}
+
+/// Replaces the primary while it is cut off and both spare servers are down, so that only two of five servers store the
+/// failover. Then rolls the managers back, and cuts those two servers off for `isolation_ms`.
+fn roll_back_past_an_unstable_failover(isolation_ms: u64) -> Script {
+    let mut script = Script::start_cluster(1, use_five_servers);
+    let ([primary, first, second], spares) = (script.get_members(), list_spare_servers(&script));
+    let images = copy_manager_disks(&mut script);
+    script.inject_fault(&spares, CRASH, 1_500);
+    script.cut_link(&[primary], &[&MANAGERS[..], &[first, second]].concat(), 1_500);
+    assert_eq!(script.execute_command("SET {s}:key acknowledged"), "OK");
+    script.simulation.ignore_histories();
+    script.cut_link(&[first, second], &[&MANAGERS[..], &spares, &[primary]].concat(), isolation_ms);
+    swap_manager_disks(&mut script, images);
+    script
+}
+
+#[test]
+fn running_server_exits_when_verified_managers_lack_its_map() {
+    let mut script = roll_back_past_an_unstable_failover(2_000);
+    let violation = script.simulation.run_until(script.simulation.world.now + 5 * SECOND).unwrap_err();
+    assert!(violation.message.contains("the managers' history lacks revision"), "{violation}");
+}
+
+#[test]
+#[should_panic(expected = "the replaced primary serves")]
+fn known_issue_replaced_primary_returns_after_a_rollback_past_an_unstable_failover() {
+    let mut script = roll_back_past_an_unstable_failover(600_000);
+    let primary = script
+        .simulation
+        .cluster
+        .get_servers()
+        .find(|&server| script.find_replica(server).is_some_and(|replica| replica.epoch == Epoch::FIRST));
+    script.run_for(5_000);
+    let session = script.open_session(primary.unwrap());
+    assert_ne!(script.execute_in_session(session, "GET {s}:key"), "nil", "the replaced primary serves");
 }
