@@ -60,7 +60,7 @@ pub enum Fault {
     KillAllManagers,
     /// SIGKILL and restart of every process.
     KillAll,
-    /// SIGKILL of every process, after which two servers return with empty disks and the operator accepts single logs.
+    /// SIGKILL of every process, after which two servers return with empty disks and the operator recovers the cluster.
     KillAllAndWipeTwo,
 }
 
@@ -121,7 +121,7 @@ impl Injection<'_> {
             }
             Fault::WipeTwoServers => self.wipe_servers(&nodes, &[])?,
             Fault::KillAllAndWipeTwo => {
-                let mut bystanders = self.list_all_nodes();
+                let mut bystanders = self.cluster.list_nodes(Role::Server);
                 bystanders.retain(|name| !nodes.contains(name));
                 self.wipe_servers(&nodes, &bystanders)?;
             }
@@ -195,7 +195,7 @@ impl Injection<'_> {
         self.cluster.restart_nodes(nodes)
     }
 
-    /// Kills `servers` and `bystanders`, and wipes `servers`.
+    /// Kills `servers` and `bystanders`, and wipes `servers`. With `bystanders`, the managers are killed before the wipe.
     ///
     /// Data is promised to survive only if a member of its partition survives. An eviction just before the
     /// kill can leave `servers` as the only members, so the wipe waits for a status that rules this out.
@@ -212,8 +212,17 @@ impl Injection<'_> {
                 members.filter(|member| !addresses.contains(member)).count()
             };
             if status.partitions.iter().all(|partition| count_survivors(partition) > 0) {
+                let managers =
+                    if bystanders.is_empty() { Vec::new() } else { self.cluster.list_nodes(Role::Manager) };
+                self.cluster.kill_nodes(&managers)?;
                 servers.iter().try_for_each(|name| self.cluster.wipe_node(name))?;
-                self.cluster.restart_nodes(servers)?;
+                self.cluster.restart_nodes(&[servers, &managers].concat())?;
+                // Restarted managers wait for more than half of the stores.
+                if !managers.is_empty() && bystanders.len() <= servers.len() {
+                    let arguments =
+                        ["recover", "--managers", "--accept-data-loss", "--gone", &addresses.join(",")];
+                    wait_until(HEALING_TIMEOUT, || self.cluster.run_admin(&arguments))?;
+                }
                 let blocked = status
                     .partitions
                     .iter()

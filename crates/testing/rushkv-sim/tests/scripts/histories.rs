@@ -222,6 +222,7 @@ fn roll_back_past_an_unstable_failover(isolation_ms: u64) -> Script {
     let images = copy_manager_disks(&mut script);
     script.inject_fault(&spares, CRASH, 1_500);
     script.cut_link(&[primary], &[&MANAGERS[..], &[first, second]].concat(), 1_500);
+    script.execute_command("SET {s}:failover 1");
     assert_eq!(script.execute_command("SET {s}:key acknowledged"), "OK");
     script.simulation.ignore_histories();
     script.cut_link(&[first, second], &[&MANAGERS[..], &spares, &[primary]].concat(), isolation_ms);
@@ -247,5 +248,6 @@ fn known_issue_replaced_primary_returns_after_a_rollback_past_an_unstable_failov
         .find(|&server| script.find_replica(server).is_some_and(|replica| replica.epoch == Epoch::FIRST));
     script.run_for(5_000);
     let session = script.open_session(primary.unwrap());
-    assert_ne!(script.execute_in_session(session, "GET {s}:key"), "nil", "the replaced primary serves");
+    let reply = script.execute_in_session(session, "GET {s}:key");
+    assert_ne!(reply, "nil", "the replaced primary serves");
 }
