@@ -249,5 +249,5 @@ fn known_issue_replaced_primary_returns_after_a_rollback_past_an_unstable_failov
     script.run_for(5_000);
     let session = script.open_session(primary.unwrap());
     let reply = script.execute_in_session(session, "GET {s}:key");
-    assert_ne!(reply, "nil", "the replaced primary serves");
+    assert_ne!(reply, "null", "the replaced primary serves");
 }
