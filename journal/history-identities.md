@@ -49,6 +49,17 @@ A replaced member that has kept running can then take over. Closing it would sto
 
 The commit floor gains nothing from the stored map: while the managers are down, only the members know of a commit.
 
+## Costs
+
+Simulated with `--size small`, one run each, against release 0.3.0. The runs also include the other changes of this release.
+
+| Scenario | 0.3.0 | Now |
+|---|---|---|
+| `frozen-primary`, worst outage | 41 ms | 37 ms |
+| `double-failure`, worst outage | 408 ms | 405 ms |
+
+The swarm catches the three planted bugs within 6, 21 and 102 seeds.
+
 ## Rebuilds at feature version 0
 
 Servers store no map there. The mapless rebuild is deleted anyway, because such a cluster can still run release 0.3.0, which has it. A directory refuses 0.3.0 from the
