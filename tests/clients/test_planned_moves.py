@@ -3,6 +3,8 @@
 Each program appends ascending numbers to a list until its input ends, and then prints the list and its errors.
 """
 
+# mypy: allow-untyped-calls
+
 import contextlib
 import itertools
 import json
@@ -62,7 +64,7 @@ class PlannedMoveTest(unittest.TestCase):
     def run_redis_py(self, reads_other_keys: bool, is_stopped: threading.Event) -> Result:
         client, key, errors = self.connect_redis_py(), "{numbers}:redis-py", []
         for first_number in itertools.count(step=PIPELINE_LENGTH):
-            pipeline = client.pipeline()  # type: ignore[no-untyped-call]
+            pipeline = client.pipeline()
             for number in range(first_number, first_number + PIPELINE_LENGTH):
                 pipeline.rpush(key, number)
             try:
