@@ -25,6 +25,7 @@ a power loss that kills a server, a suspended laptop, a client that exits. A tim
 | A stop closes a pipeline that pauses between two requests (B4) | It looks like an idle connection, and the process must exit | None without a bound. The 500 ms are a choice |
 | A lost `WATCH` whose transaction comes late, as another user, or on an older connection (B4) | It looks like a transaction without a watch | Refusing for ever lets each crashed client fail all later connections. The 60 s are a choice |
 | Writes that a library reorders after a failure, and a replica read that passes a write (B5) | The application could have chosen that order | The server that knew the first order is gone, or never had both requests |
+| The same at a graceful stop (B5) | A new request can pass any redirected one, and a server that exits must redirect or close | Forwarding, which is built, keeps the order only while the server runs |
 | A write behind a failed one (B5) | It looks like the retry | Refusing for ever breaks pooled connections, and a close causes repetitions |
 | Another cluster at the address (B6) | The handshake names no cluster | Mandatory credentials, as off loopback, do not help if two clusters share them |
 
@@ -43,3 +44,7 @@ These are known issues.
 | An abandoned write is applied after a stop of both clocks of its primary | Release 0.3.0 refused it at a busy primary, with a round trip to the manager. A connection that is not accepted yet is visible in the listener's queue |
 | A transaction without writes ignores its lost `WATCH` | The refusal of write transactions would work for it too |
 | A program drops a server from its sum of `DBSIZE` at the first failover | Refusing `DBSIZE` in new clusters too prevents it. Each single reply is right |
+| A short pipeline that pauses between two requests is repeated or reordered where the server cannot forward | The pause does look like the end of a pipeline. But one error behind each applied write, as for long pipelines, would leave the store usable |
+| A forwarded write that got `UNCERTAIN` follows a later direct command | The fence of the proxy could be applied to forwarded writes |
+| The intact tables of a last copy cannot be exported without its `MANIFEST` or catalog, or beside a corrupt block. The export of a log omits flushes, and list positions and removals | Those bytes exist |
+| The writes that two old disks lost are deleted if the third member was removed meanwhile, or has a damaged table | They could be superseded too |
