@@ -83,7 +83,7 @@ class Messenger:
 
 def connect_messenger(address: str) -> Messenger:
     host, port = address.rsplit(":", 1)
-    return Messenger(RedisCluster(host, int(port), decode_responses=True, socket_timeout=1))
+    return Messenger(RedisCluster(host, int(port), decode_responses=True, socket_timeout=2))
 
 
 def run_demonstration(messenger: Messenger) -> None:

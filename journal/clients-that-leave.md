@@ -10,7 +10,7 @@ An abandoned write could undo a later one after a pause that stopped all clocks.
 | Let a pop start for 100 ms after the end of the input | Deleted. It served `nc -N`, and lost the items of clients that had closed |
 | Return an item when a reset follows its reply | Rejected. The client may have read it, so the item could be delivered twice |
 | Withhold the reply, and put the items back with a second write | Chosen. A reply that was never written cannot have been received |
-| Skip the return after a `DEL` | Rejected. A pop of the last item also deletes the key, so the two look alike, and a loss is worse than a revival |
+| Skip the return after a `DEL` | First rejected, because a pop of the last item leaves the same data. A review showed that the primary sees the command. It now remembers the keys of blocking pops for a minute, and which of them were deleted |
 
 The native client returns the items, so the proxy's return is exactly-once and survives a failover. A server returns them only while it is the primary. In 1,000 swarm seeds servers returned 7 times,
 and failed to twice (simulated). The returns join the history as uncertain pushes, and each must match a pop without a reply.

@@ -28,7 +28,9 @@ class Cluster(DevCluster):
         self.nodes = self.servers + self.managers
         host, port = self.servers[-1].metrics_address.split(":")
         metrics_address = f"{host}:{int(port) + 1}"
-        self.proxy_node = stack.enter_context(self.run_proxy(f"--metrics-listen={metrics_address}"))
+        # The checker takes the duration of each request of the proxy for that of an outage.
+        proxy_options = (f"--metrics-listen={metrics_address}", "--reply-timeout=15000")
+        self.proxy_node = stack.enter_context(self.run_proxy(*proxy_options))
         self.proxy, self.proxy_node.metrics_address = self.proxy_node.address, metrics_address
         host, port = self.managers[0].address.split(":")
         self.spare_manager_address = f"{host}:{int(port) + 8}"

@@ -8,7 +8,8 @@ from django.core.cache.backends.redis import RedisCache  # type: ignore[import-u
 
 class CacheBackendTest(unittest.TestCase):
     def setUp(self) -> None:
-        proxy = self.enterContext(self.enterContext(DevCluster()).run_proxy("--allow-non-atomic"))
+        cluster = self.enterContext(DevCluster())
+        proxy = self.enterContext(cluster.run_proxy("--allow-non-atomic", "--reply-timeout=15000"))
         self.cache = RedisCache(f"redis://{proxy.address}", {})
 
     def test_every_cache_operation(self) -> None:

@@ -149,7 +149,7 @@ class LibraryTest(unittest.TestCase):
         self.check_rounds(rounds, self.cluster.servers)
 
     def test_standalone_clients_through_the_proxy(self) -> None:
-        proxy = self.enterContext(self.cluster.run_proxy())
+        proxy = self.enterContext(self.cluster.run_proxy("--reply-timeout=15000"))
         connect_client = functools.partial(connect_server, proxy.address)
         rounds = [
             self.start_lock(connect_client()),

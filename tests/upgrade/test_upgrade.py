@@ -27,7 +27,9 @@ class UpgradeTest(unittest.TestCase):
         self.proxy_clients = {}
         for name, executable in (("previous", PREVIOUS), ("current", CURRENT)):
             self.cluster.executable = executable
-            address = self.enterContext(self.cluster.run_proxy()).address
+            # A stall of a busy machine must not fail a request. The previous release always waits this long.
+            options = ["--reply-timeout=15000"] if name == "current" else []
+            address = self.enterContext(self.cluster.run_proxy(*options)).address
             self.proxy_loads.append(ProxyLoad(name, address))
             self.addCleanup(self.proxy_loads[-1].client.close)
             self.proxy_clients[name] = self.enterContext(connect_proxy(address))

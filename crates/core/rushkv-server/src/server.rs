@@ -14,6 +14,7 @@ use crate::admin::exports::{ExportCompletion, Exports};
 use crate::admin::hot_keys::HotKeySampler;
 use crate::admin::monitoring::Monitor;
 use crate::admin::slow_log::SlowLog;
+use crate::compat::deleted_queues::DeletedQueues;
 use crate::compat::forwarded_scans::ForwardedScans;
 use crate::compat::late_writes::ArrivalClock;
 use crate::compat::lost_watches::LostWatches;
@@ -77,6 +78,7 @@ pub struct Server {
     pub(crate) long_queue_idle_times: BTreeMap<PartitionId, Instant>,
     pub(crate) uncommitted: UncommittedReplies,
     pub(crate) outages: Outages,
+    pub(crate) deleted_queues: DeletedQueues,
     pub(crate) superseded_writes: SupersededWrites,
     pub(crate) undelivered_items: UndeliveredItems,
     pub(crate) topology: Topology,
@@ -133,6 +135,7 @@ impl Server {
             topology: Topology::new(settings.replica_port_offset),
             departures: Departures::default(),
             outages: Outages::default(),
+            deleted_queues: DeletedQueues::default(),
             superseded_writes: SupersededWrites::default(),
             undelivered_items: UndeliveredItems::default(),
             promoted_partitions: BTreeSet::new(),
@@ -458,6 +461,7 @@ impl Server {
         self.clients.expire_reset_connections(self.now);
         self.superseded_writes.retain_connections(|id| self.clients.get_connection(id).is_some());
         self.measure_stalls();
+        self.deleted_queues.expire_keys(self.now);
         self.expire_waiting_requests(host, self.now);
         self.expire_uncommitted_replies(host, self.now);
         self.mark_stalled_replies();

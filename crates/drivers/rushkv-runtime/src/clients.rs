@@ -159,6 +159,10 @@ impl Clients {
                 has_input_ended: false,
             },
         );
+        // The end of an input that has waited in the listener's queue precedes later bytes of other connections.
+        if self.clients.get_mut(&id).is_some_and(|client| client.stream.detect_input_end()) {
+            self.ending_queue.push_back(id);
+        }
         Some((id, address.to_string()))
     }
 

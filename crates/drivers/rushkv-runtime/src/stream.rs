@@ -88,6 +88,16 @@ impl Stream {
         self.is_writable |= event.is_writable() || event.is_write_closed();
     }
 
+    /// Asks the kernel for the end of the input, without an event. Returns whether it has arrived.
+    pub(crate) fn detect_input_end(&mut self) -> bool {
+        let fd = std::os::fd::AsRawFd::as_raw_fd(self.get_socket());
+        let mut entry = libc::pollfd { fd, events: libc::POLLRDHUP, revents: 0 };
+        // SAFETY: The call writes only to `entry`.
+        self.is_read_closed |= unsafe { libc::poll(&mut entry, 1, 0) } > 0;
+        self.is_readable |= self.is_read_closed;
+        self.is_read_closed
+    }
+
     /// Returns true if a read may return bytes or an error.
     pub fn is_readable(&self) -> bool {
         self.is_readable

@@ -319,6 +319,14 @@ impl Turn {
                 if self.sockets.contains_key(&id) {
                     node.handle_event(self, Event::ClientInputEnding(id));
                 }
+                // As in the runtime, the connection gets one read ahead of all others.
+                if !self
+                    .inbox
+                    .iter()
+                    .any(|input| matches!(input, Input::ClientConnected(other, _) if *other == id))
+                {
+                    self.read_socket(node, id);
+                }
             }
             Input::ClientWritable(id) => {
                 if self.sockets.contains_key(&id) {

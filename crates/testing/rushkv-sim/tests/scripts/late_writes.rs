@@ -404,3 +404,17 @@ fn busy_primary_whose_clocks_both_stopped_keeps_an_abandoned_write_before_a_late
         });
     }
 }
+
+#[test]
+#[should_panic(expected = "the abandoned write was applied")]
+fn known_issue_abandoned_write_is_applied_after_a_stop_of_both_clocks_of_a_busy_primary() {
+    let script = &mut Script::start_cluster(1, |_| {});
+    let members = script.get_members();
+    let session = script.open_session(members[0]);
+    script.run_load(300);
+    script.impair_link(&members[1..], &members[..1], LinkEffect::Hold, 2_005);
+    stop_all_clocks(script, &members);
+    script.send_lines(session, "INCR {late}");
+    script.simulation.world.shut_down_client_output(session);
+    assert_ne!(script.read_session_text(session), "1", "the abandoned write was applied");
+}

@@ -3,7 +3,7 @@
 use rushkv_sim::driver::{LinkEffect, MILLISECOND};
 use rushkv_sim::plan::FaultKind;
 
-use crate::harness::{MANAGERS, run_adjusted_script, run_script};
+use crate::harness::{MANAGERS, Script, run_adjusted_script, run_script};
 
 /// Jedis has the shortest timeout after which a library sends a request again.
 const LIBRARY_TIMEOUT_MS: u64 = 2_000;
@@ -76,4 +76,22 @@ fn write_in_flight_survives_a_freeze_of_the_whole_cluster() {
         script.inject_fault(&[MANAGERS, members].concat(), FaultKind::Freeze, 3_000);
         assert_eq!(script.read_session_text(session), "1");
     });
+}
+
+#[test]
+#[should_panic(expected = "the library would have sent the write again")]
+fn known_issue_write_in_the_queue_of_long_requests_starts_after_the_library_timeout() {
+    let script = &mut Script::start_cluster(1, |plan| {
+        plan.tuning.page_elements = 2;
+        (plan.tuning.min_failure_timeout_ms, plan.tuning.max_failure_timeout_ms) = (400, 400);
+    });
+    let members = script.get_members();
+    let sessions = [(); 24].map(|()| script.open_session(members[0]));
+    script.inject_fault(&members, FaultKind::SlowDiskMs(25), 5_000);
+    for (index, &session) in sessions.iter().enumerate() {
+        script.send_lines(session, &format!("APPEND {{t}}:{index} {}", "x".repeat(40_000)));
+    }
+    script.run_for(LIBRARY_TIMEOUT_MS);
+    let has_reply = |session| !script.simulation.operator.sessions[session].0.is_empty();
+    assert!(sessions.iter().all(has_reply), "the library would have sent the write again");
 }

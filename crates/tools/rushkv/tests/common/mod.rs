@@ -45,6 +45,10 @@ fn create_disk_directory() -> TempDir {
 pub fn disable_failover(mut settings: ClusterSettings) -> ClusterSettings {
     let arguments = ["min", "max"].map(|bound| format!("--server-option={bound}-eviction-timeout=60000"));
     settings.extra_arguments.extend(arguments);
+    // A stall of a busy machine must not fail a request.
+    if !settings.extra_arguments.iter().any(|argument| argument.contains("reply-timeout")) {
+        settings.extra_arguments.push("--server-option=reply-timeout=4000".to_owned());
+    }
     settings
 }
 

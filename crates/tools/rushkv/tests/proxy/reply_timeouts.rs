@@ -10,7 +10,7 @@ use crate::support::Proxy;
 fn write_fails_in_an_outage_and_no_connection_passes_it() {
     let settings = ClusterSettings { server_count: 3, partition_count: 1, ..ClusterSettings::default() };
     let cluster = TestCluster::start_without_failover(settings);
-    let proxy = Proxy::start(&cluster, &[]);
+    let proxy = Proxy::spawn_process(&mut cluster.create_tool_command("proxy"));
     // Each connection belongs to another thread, with its own client.
     let [mut writer, mut reader] = [(); 2].map(|()| proxy.connect());
     writer.assert_replies(&[("SET counter 0", "OK")]);

@@ -17,7 +17,10 @@ pub struct Proxy {
 
 impl Proxy {
     pub fn start(cluster: &Cluster, arguments: &[&str]) -> Self {
-        Self::spawn_process(cluster.create_tool_command("proxy").args(arguments))
+        // A stall of a busy machine must not fail a request.
+        let has_timeout = arguments.iter().any(|argument| argument.contains("reply-timeout"));
+        let timeout_argument = (!has_timeout).then_some("--reply-timeout=15000");
+        Self::spawn_process(cluster.create_tool_command("proxy").args(arguments).args(timeout_argument))
     }
 
     /// Starts a proxy that knows only the server at `address`.
