@@ -20,6 +20,7 @@ use tokio::time::{Sleep, sleep, timeout};
 use super::blocking::{BlockingPhase, InputState};
 use super::budget::{MemoryAccount, Pressure, Usage};
 use super::input_monitor::InputMonitor;
+use super::pauses::detect_recent_pause;
 use super::session::{Dispatch, Session};
 use super::socket::{CHUNK_BYTES, Socket};
 use super::stop_signal::{StopListener, StopSignal};
@@ -168,6 +169,7 @@ impl<Stream: AsyncRead + AsyncWrite + Unpin> Connection<Stream> {
             let (pressure, limits) = (self.account.get_pressure(), self.get_limits());
             self.session.requests.collect_replies(&mut self.socket.output);
             self.release_failed_slots()?;
+            self.refuse_abandoned_writes()?;
             self.is_stopping = self.stop_listener.is_stopping();
             let stop =
                 if self.must_withhold_replies() { Stop::NeedsInput } else { self.execute_input(limits) };
@@ -258,6 +260,17 @@ impl<Stream: AsyncRead + AsyncWrite + Unpin> Connection<Stream> {
             let read_offset =
                 if requests.has_unreported_failure() { 0 } else { self.socket.estimate_read_offset()? };
             requests.failed_slots.record_input(read_offset);
+        }
+        Ok(())
+    }
+
+    /// Refuses the writes of a client that has ended its input during a pause. It may have sent them again since.
+    fn refuse_abandoned_writes(&mut self) -> io::Result<()> {
+        if !self.socket.input.get_bytes().is_empty()
+            && detect_recent_pause()
+            && self.socket.tcp_state.has_input_ended()?
+        {
+            self.session.refuse_remaining_writes();
         }
         Ok(())
     }

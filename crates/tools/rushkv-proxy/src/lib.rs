@@ -21,6 +21,7 @@ mod local;
 mod local_peer;
 mod metrics;
 mod multi_key;
+mod pauses;
 mod requests;
 mod scripts;
 mod session;
@@ -263,6 +264,7 @@ async fn serve_connections(
     let (backends, metrics) = (Rc::new(Backends::new(&settings.frontend)), Rc::new(metrics));
     let budget = MemoryBudget::new(settings.thread_memory_bytes);
     tokio::task::spawn_local(close_revoked_connections(backends.clone(), budget.clone()));
+    tokio::task::spawn_local(pauses::run_heartbeat());
     let stop_signal = Rc::new(StopSignal::default());
     while let Some(message) = receiver.recv().await {
         let AcceptedConnection { stream, id, permit } = match message {

@@ -56,7 +56,7 @@ pub struct Session {
     is_queueing: bool,
     is_aborted: bool,
     /// Whether the end of the input has interrupted a blocking command. The writes behind it were meant to follow its
-    /// result, and nobody may receive what they remove.
+    /// result, and nobody may receive what they remove. Also set if the input has ended during a pause of the proxy.
     refuses_writes: bool,
 }
 
@@ -173,6 +173,12 @@ impl Session {
         let failed_slots = &self.requests.failed_slots;
         !failed_slots.is_empty()
             && self.list_slots(command).into_iter().any(|slot| failed_slots.contains_slot(slot))
+    }
+
+    /// Refuses all later writes, and aborts an open transaction.
+    pub fn refuse_remaining_writes(&mut self) {
+        self.refuses_writes = true;
+        self.is_aborted |= self.is_queueing;
     }
 
     /// Answers a request with `error`, which also aborts an open transaction.

@@ -52,3 +52,25 @@ fn long_write_outlasts_the_reply_timeout_while_its_server_reports_progress() {
     client.stream.set_nonblocking(true).unwrap();
     assert_eq!(client.read_reply(), None);
 }
+
+#[test]
+fn writes_that_are_abandoned_during_a_pause_of_the_proxy_do_not_start() {
+    let settings = ClusterSettings { server_count: 3, partition_count: 1, ..ClusterSettings::default() };
+    let cluster = TestCluster::start_without_failover(settings);
+    let proxy = Proxy::start(&cluster, &[]);
+    let [mut waiting, mut abandoned, mut transaction] = [(); 3].map(|()| proxy.connect());
+    abandoned.assert_replies(&[("SET counter 0", "OK")]);
+    transaction.assert_replies(&[("MULTI", "OK"), ("INCR counter", "QUEUED")]);
+    proxy.run_while_frozen(|| {
+        for (client, request) in [(&mut abandoned, "INCR counter\r\n"), (&mut transaction, "EXEC\r\n")] {
+            client.stream.write_all(request.as_bytes()).unwrap();
+            client.stream.shutdown(std::net::Shutdown::Write).unwrap();
+        }
+        waiting.stream.write_all(b"INCR counter\r\n").unwrap();
+        std::thread::sleep(std::time::Duration::from_secs(1));
+    });
+    assert!(abandoned.read_reply().unwrap().ends_with("it was not applied"));
+    assert!(transaction.read_reply().unwrap().contains("EXECABORT"));
+    assert_eq!(waiting.read_reply().unwrap(), "1");
+    waiting.assert_replies(&[("GET counter", "1")]);
+}
