@@ -29,9 +29,9 @@ connection, if a record that it may be continuing has a changed key. The proxy o
 
 Exempting a transaction that watches the changed key again was rejected too: it may still use the value that it read under the first watch.
 
-One library name remains. The first version checked every library, and a tester (a model) then failed ordinary redis-py programs without any fault: a client that computed for 0.8 s under a watch failed
-1 of 4 plain pipelines of others, and one that disconnected failed 5 of 5. With 0.3.0 none failed. redis-py and valkey-py raise `WatchError` themselves, so their transactions are exempt again. Unlike before,
-an absent name is checked.
+No library is exempt, although that has a cost. A tester (a model) failed ordinary redis-py programs without any fault: a client that computed for 0.8 s under a watch failed 1 of 4 plain pipelines of others,
+and one that disconnected failed 5 of 5. With 0.3.0 none failed, because it exempted redis-py, which raises `WatchError` itself. We restored that exemption, and it was a wrong guess: the same tester then lost an update in
+3 of 3 runs with `health_check_interval`, whose `PING` reconnects silently, and in 5 of 8 with a `disconnect()` of the pool by another thread. So 0.3.0 had these losses too, and the exemption was removed again.
 
 ## What no server can do
 

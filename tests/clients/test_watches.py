@@ -126,21 +126,6 @@ class ContentionTest(unittest.TestCase):
             expected = b"%d" % (self.THREAD_COUNT * self.INCREMENT_COUNT)
             self.assertEqual(client.mget("counter", "{counter}:plain"), [expected, expected])
 
-    def test_open_and_abandoned_watches_fail_no_transaction_of_redis_py(self) -> None:
-        options = [f"--server-option={bound}-eviction-timeout=60000" for bound in ("min", "max")]
-        cluster = self.enterContext(DevCluster(options=[*options, "--server-option=reply-timeout=10000"]))
-        cluster.run_admin("balance", "pause")
-        proxy = self.enterContext(cluster.run_proxy("--reply-timeout=10000"))
-        for address in (proxy.address, cluster.fetch_primary("counter").address):
-            watchers = [self.enterContext(Redis.from_url(f"redis://{address}")) for _ in range(2)]
-            watchers[0].delete("counter")
-            for watcher in watchers:
-                watcher.execute_command("WATCH", "counter")
-            watchers[0].connection_pool.disconnect()
-            for expected in range(1, 4):
-                with Redis.from_url(f"redis://{address}") as client:
-                    self.assertEqual(client.pipeline().incr("counter").execute(), [expected])
-
 
 if __name__ == "__main__":
     unittest.main()

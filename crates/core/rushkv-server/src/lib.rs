@@ -32,7 +32,6 @@ mod settings;
 
 pub use admin::statistics::{Metric, ServerCounters, ServerStatistics};
 
-pub use compat::lost_watches::can_library_lose_watches;
 pub use compat::resend_risk::{ResendRisk, UnfinishedWork};
 pub use frontend::local::{REDIS_VERSION, write_hello_reply};
 pub use frontend::single_shard::execute_single_shard_command;

@@ -68,12 +68,7 @@ impl Session {
         match (command.spec.name, &subcommand[..], command.arguments) {
             ("client", b"id", [_, _]) => writer.write_unsigned(id),
             ("client", b"getname", [_, _]) => writer.write_optional_bulk((!name.is_empty()).then_some(&name)),
-            ("client", b"setinfo", [_, _, attribute, value]) => {
-                writer.write_ok();
-                if attribute.eq_ignore_ascii_case(b"lib-name") {
-                    self.watches.can_lose_watches = rushkv_server::can_library_lose_watches(value);
-                }
-            }
+            ("client", b"setinfo", [_, _, _, _]) => writer.write_ok(),
             ("client", b"setname", [_, _, name]) => {
                 self.set_name(name)?;
                 self.create_writer().write_ok();

@@ -277,7 +277,7 @@ impl Session {
                         return Err("EXECABORT Transaction discarded because of previous errors.".into());
                     }
                     (_, false) => {
-                        self.watches.annotate_transaction(&mut transaction);
+                        transaction.add_annotation(self.watches.create_annotation());
                         self.requests.push_split_request(transaction, command.spec, self.protocol)
                     }
                 }
@@ -356,7 +356,7 @@ impl Session {
             ("exec", Some(client)) => {
                 self.is_queueing = false;
                 let mut transaction = std::mem::take(&mut self.transaction);
-                self.watches.annotate_transaction(&mut transaction);
+                transaction.add_annotation(self.watches.create_annotation());
                 self.reply = transaction.execute_exclusive(&client, self.protocol).await;
             }
             (_, Some(client)) if command.get_blocking_condition().is_some() => {

@@ -11,7 +11,6 @@ use rushkv_resp::Reply;
 use rushkv_runtime::generate_random_bytes;
 use rushkv_types::{Slot, Version, compute_slot};
 
-use crate::multi_key::SplitRequest;
 use crate::{CommandResult, UNEXPECTED_REPLY, fetch_reply};
 
 /// A watch that the servers have recorded.
@@ -26,8 +25,6 @@ struct OpenWatch {
 pub struct WatchSession {
     id: u64,
     connected_at: Instant,
-    /// See [`rushkv_server::can_library_lose_watches`].
-    pub can_lose_watches: bool,
     watch_number: u64,
     open_watch: Option<Box<OpenWatch>>,
 }
@@ -35,7 +32,7 @@ pub struct WatchSession {
 impl Default for WatchSession {
     fn default() -> Self {
         let id = u64::from_le_bytes(generate_random_bytes());
-        Self { id, connected_at: Instant::now(), can_lose_watches: true, watch_number: 0, open_watch: None }
+        Self { id, connected_at: Instant::now(), watch_number: 0, open_watch: None }
     }
 }
 
@@ -50,12 +47,9 @@ impl WatchSession {
         self.open_watch.is_some()
     }
 
-    /// Lets the server check whether `transaction` continues a lost watch.
-    pub fn annotate_transaction(&self, transaction: &mut SplitRequest) {
-        if self.can_lose_watches {
-            let action = SessionAction::Execute(self.connected_at.elapsed());
-            transaction.add_annotation(SessionAnnotation { session_id: self.id, action });
-        }
+    /// Returns the annotation for a write transaction.
+    pub fn create_annotation(&self) -> SessionAnnotation {
+        SessionAnnotation { session_id: self.id, action: SessionAction::Execute(self.connected_at.elapsed()) }
     }
 
     /// Starts the watches of a new transaction, of which the first is for `key`.

@@ -84,20 +84,6 @@ fn transaction_that_follows_a_long_outage_of_all_members_is_refused() {
 }
 
 #[test]
-fn transaction_is_checked_unless_its_library_detects_a_lost_watch() {
-    let mut script = Script::start_cluster(1, |_| {});
-    let session = watch_key(&mut script, "{w}");
-    script.simulation.world.close_client_end(session);
-    change_key(&mut script, "{w}");
-    for (library_name, expected) in
-        [("redis-py", COMMITTED), ("valkey-py", COMMITTED), ("jedis", "UNCERTAIN")]
-    {
-        let session = script.open_library_session(script.get_primary(), library_name);
-        assert_eq!(execute_transaction(&mut script, session), expected, "{library_name}");
-    }
-}
-
-#[test]
 fn lost_watch_with_unchanged_keys_causes_no_refusal() {
     for has_failover in [false, true] {
         run_script(|script| {

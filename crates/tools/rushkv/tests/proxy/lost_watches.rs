@@ -57,10 +57,7 @@ fn transaction_fails_after_its_watching_connection_has_ended_only_if_a_key_has_c
     }
     let replies = proxy.connect().execute_pipeline(&["SET {n}2 2", "MULTI", "SET {n}2 3", "EXEC"]);
     assert!(replies[0] == "OK" && replies[3].starts_with(REFUSAL), "{replies:?}");
-    // redis-py detects a lost watch itself.
-    let mut client = proxy.connect();
-    client.assert_replies(&[("GET {n}2", "2"), ("CLIENT SETINFO LIB-NAME redis-py", "OK")]);
-    assert_transaction_reply(&mut client, "{n}2", "[OK]");
+    proxy.connect().assert_replies(&[("GET {n}2", "2")]);
 }
 
 #[test]

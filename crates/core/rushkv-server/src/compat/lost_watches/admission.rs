@@ -12,8 +12,8 @@ use rushkv_store::Call;
 use rushkv_types::driver::Host;
 use rushkv_types::{Duration, Instant, Version};
 
+use super::WatchEnd;
 use super::table::{Conflict, Entry, Owner, Session, add_keys, compute_record_bytes};
-use super::{WatchEnd, can_library_lose_watches};
 use crate::executor::request::{Destination, Operation, Request, RequestHeader};
 use crate::executor::waiting::Wait;
 use crate::{Server, UserRole};
@@ -116,13 +116,9 @@ impl Server {
                 SessionAction::Watch(self.clients.get_connection(origin.connection)?.watch_count)
             }
             _ if !may_have_records => return None,
-            _ => {
-                let description = &self.clients.get_connection(origin.connection)?.description;
-                if !can_library_lose_watches(description.library_name.as_bytes()) {
-                    return None;
-                }
-                SessionAction::Execute(received_at - description.connected_at)
-            }
+            _ => SessionAction::Execute(
+                received_at - self.clients.get_connection(origin.connection)?.description.connected_at,
+            ),
         };
         Some((
             SessionAnnotation { session_id: self.lost_watches.get_session_id(origin.connection), action },

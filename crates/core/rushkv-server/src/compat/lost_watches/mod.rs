@@ -73,12 +73,6 @@ impl LostWatches {
     }
 }
 
-/// Returns false for a library that fails a transaction itself once its watching connection has ended. Its transactions need
-/// no check, so the abandoned watches of other clients cannot fail them. Any unknown or absent `library_name` is checked.
-pub fn can_library_lose_watches(library_name: &[u8]) -> bool {
-    !(library_name.starts_with(b"redis-py") || library_name.starts_with(b"valkey-py"))
-}
-
 /// How a watch has stopped being open.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum WatchEnd {
