@@ -59,7 +59,9 @@ pub async fn run_superseded(
         }
         SupersededAction::Discard { ids, exported } => {
             let replicas = match exported {
-                Some(directory) => select_exported_replicas(status.superseded, &directory).await?,
+                Some(directory) => {
+                    select_exported_replicas(status.superseded, &status.cluster, &directory).await?
+                }
                 None => select_replicas(status.superseded, &ids)?,
             };
             discard_replicas(client, &replicas).await?;
@@ -87,16 +89,27 @@ fn select_replicas(
     Ok(replicas)
 }
 
-/// Returns the elements of `replicas` that have a subdirectory in `directory`. Fails if one is incomplete or damaged.
+/// Returns the elements of `replicas` that have a subdirectory in `directory`. Fails if one is incomplete, damaged,
+/// or from another cluster or version: ids can repeat after a rollback of the server's disk.
 async fn select_exported_replicas(
     mut replicas: Vec<SupersededStatus>,
+    cluster: &str,
     directory: &Path,
 ) -> anyhow::Result<Vec<SupersededStatus>> {
     ensure!(directory.is_dir(), "{} is not a directory", directory.display());
     replicas.retain(|replica| directory.join(&replica.id).exists());
     for replica in &replicas {
         let directory = directory.join(&replica.id);
-        for record in &Manifest::read_from(&directory)?.partitions {
+        let manifest = Manifest::read_from(&directory)?;
+        for record in &manifest.partitions {
+            ensure!(
+                manifest.cluster == cluster && record.version == replica.last_version,
+                "{} is the export of another replica: it has version {} of cluster {}, expected version {} of cluster {cluster}",
+                directory.display(),
+                record.version,
+                manifest.cluster,
+                replica.last_version
+            );
             visit_commands(&directory, record, async |_, _| Ok(())).await?;
         }
     }

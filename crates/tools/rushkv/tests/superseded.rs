@@ -55,6 +55,21 @@ fn writes_that_a_forced_recovery_loses_are_exported_restored_and_discarded() {
 
     let error = cluster.run_admin(&["superseded", "discard", "1-1"]).unwrap_err().to_string();
     assert!(error.contains("no server reports the superseded replica 1-1"), "{error}");
+    let manifest_path = backup.join("manifest.json");
+    let manifest = std::fs::read_to_string(&manifest_path).unwrap();
+    for (pointer, value) in
+        [("/cluster", "0000000000000001".into()), ("/partitions/0/version", 1_000_000.into())]
+    {
+        let mut other_manifest: serde_json::Value = serde_json::from_str(&manifest).unwrap();
+        *other_manifest.pointer_mut(pointer).unwrap() = value;
+        std::fs::write(&manifest_path, other_manifest.to_string()).unwrap();
+        let error = cluster
+            .run_admin(&["superseded", "discard", "--exported", directory_name])
+            .unwrap_err()
+            .to_string();
+        assert!(error.contains("is the export of another replica"), "{pointer}: {error}");
+    }
+    std::fs::write(&manifest_path, manifest).unwrap();
     std::fs::write(backup.join("partition-00000.resp"), "").unwrap();
     let error =
         cluster.run_admin(&["superseded", "discard", "--exported", directory_name]).unwrap_err().to_string();
