@@ -178,6 +178,13 @@ fn last_copy_without_a_table_loses_exactly_the_slots_that_the_operator_accepts()
         reply => bail!("{reply:?}"),
     };
     let lost_slots = wait_until(TIMEOUT, list_lost_slots).unwrap();
+    let require_advice = || {
+        let status = cluster.run_admin(&["status"])?;
+        let problem = status.lines().find(|line| line.contains("lacks the slots of a damaged table"));
+        ensure!(problem.is_some_and(|problem| problem.contains("; restore a member's disk")), "{status}");
+        Ok(())
+    };
+    wait_until(TIMEOUT, require_advice).unwrap();
     wait_until(TIMEOUT, || cluster.accept_data_loss(&[])).unwrap();
     wait_until(TIMEOUT, || cluster.wait_until_healthy(TIMEOUT).and_then(|_| cluster.run_admin(&["verify"])))
         .unwrap();

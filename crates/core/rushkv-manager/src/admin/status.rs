@@ -346,7 +346,12 @@ fn describe_blocked_partition(view: &ClusterView, partition: PartitionId, eviden
     let details = describe_logs(&evidence.gone_stores, "gone")
         + &describe_logs(&evidence.damaged_stores, "damaged")
         + &describe_logs(&evidence.truncated_stores, "truncated after an invalid last batch");
-    let remedy = match evidence.silent_stores.as_slice() {
+    // A salvaged replica that lacks slots reports no log, although its server runs.
+    let is_salvaged =
+        |store: &StoreView| store.availability.is_working() && store.salvaged.0.contains_key(&partition);
+    let mut stopped_stores = evidence.silent_stores.clone();
+    stopped_stores.retain(|store| !is_salvaged(&view.stores[store]));
+    let remedy = match stopped_stores.as_slice() {
         [] => "restore a member's disk".to_owned(),
         stores => format!("start {}", join_addresses(view, stores)),
     };

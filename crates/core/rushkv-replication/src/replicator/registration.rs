@@ -189,7 +189,8 @@ impl Replicator {
         match context.map.stores.get(&store) {
             Some(record) if record.state == StoreState::Removed => {
                 host.stop_node(Err(format!(
-                    "store {store} was removed from the cluster; start with an empty data directory"
+                    "store {store} was removed from the cluster. If it may hold writes that the cluster lacks, run \
+                     `rushkv admin drain --cancel {store}` and start it again; otherwise start with an empty data directory"
                 )));
             }
             Some(record) if record.boot_id == self.boot_id && context.map.is_current(record.member) => {
@@ -204,7 +205,7 @@ impl Replicator {
             None if has_history && context.map.revision >= LOST_HISTORY_INCREMENT => {
                 host.stop_node(Err(format!(
                     "store {store} was removed from the cluster by a rebuild of the managers, in which it took no part; \
-                     start with an empty data directory"
+                     start with an empty data directory, and keep this one if it may hold writes that the cluster lacks"
                 )));
             }
             _ if was_registered => {

@@ -70,6 +70,7 @@ fn removed_server_exits_although_its_log_is_later_than_the_map() {
     let frame = encode_frame(FrameKind::FromManager, &message);
     let exit = world.run_turn_with_frame(removed, cluster.get_node(removed).unwrap(), &frame);
     assert!(format!("{exit:?}").contains("was removed from the cluster"), "{exit:?}");
+    assert!(format!("{exit:?}").contains("admin drain --cancel"), "{exit:?}");
 }
 
 #[test]
