@@ -2,6 +2,8 @@
 
 mod common;
 
+use std::path::Path;
+
 use anyhow::ensure;
 use common::{TIMEOUT, TestCluster, execute_on_primary, wait_until};
 
@@ -55,21 +57,7 @@ fn writes_that_a_forced_recovery_loses_are_exported_restored_and_discarded() {
 
     let error = cluster.run_admin(&["superseded", "discard", "1-1"]).unwrap_err().to_string();
     assert!(error.contains("no server reports the superseded replica 1-1"), "{error}");
-    let manifest_path = backup.join("manifest.json");
-    let manifest = std::fs::read_to_string(&manifest_path).unwrap();
-    for (pointer, value) in
-        [("/cluster", "0000000000000001".into()), ("/partitions/0/version", 1_000_000.into())]
-    {
-        let mut other_manifest: serde_json::Value = serde_json::from_str(&manifest).unwrap();
-        *other_manifest.pointer_mut(pointer).unwrap() = value;
-        std::fs::write(&manifest_path, other_manifest.to_string()).unwrap();
-        let error = cluster
-            .run_admin(&["superseded", "discard", "--exported", directory_name])
-            .unwrap_err()
-            .to_string();
-        assert!(error.contains("is the export of another replica"), "{pointer}: {error}");
-    }
-    std::fs::write(&manifest_path, manifest).unwrap();
+    assert_foreign_export_is_refused(&cluster, directory_name, backup);
     std::fs::write(backup.join("partition-00000.resp"), "").unwrap();
     let error =
         cluster.run_admin(&["superseded", "discard", "--exported", directory_name]).unwrap_err().to_string();
@@ -88,4 +76,23 @@ fn writes_that_a_forced_recovery_loses_are_exported_restored_and_discarded() {
     wait_for_count(1);
     cluster.run_admin(&["superseded", "discard", id]).unwrap();
     wait_for_count(0);
+}
+
+/// Checks that `discard --exported directory_name` fails while the manifest of `backup` has another cluster or version.
+fn assert_foreign_export_is_refused(cluster: &TestCluster, directory_name: &str, backup: &Path) {
+    let manifest_path = backup.join("manifest.json");
+    let manifest = std::fs::read_to_string(&manifest_path).unwrap();
+    for (pointer, value) in
+        [("/cluster", "0000000000000001".into()), ("/partitions/0/version", 1_000_000.into())]
+    {
+        let mut other_manifest: serde_json::Value = serde_json::from_str(&manifest).unwrap();
+        *other_manifest.pointer_mut(pointer).unwrap() = value;
+        std::fs::write(&manifest_path, other_manifest.to_string()).unwrap();
+        let error = cluster
+            .run_admin(&["superseded", "discard", "--exported", directory_name])
+            .unwrap_err()
+            .to_string();
+        assert!(error.contains("is the export of another replica"), "{pointer}: {error}");
+    }
+    std::fs::write(&manifest_path, manifest).unwrap();
 }
