@@ -33,15 +33,15 @@ No sum of `DBSIZE` can be exact for slot maps of every age (complete-scans.md). 
 
 ## Arguments that do not stand
 
-These are known issues.
+These are known issues, unless they are marked as fixed.
 
 | Case | Why it could be prevented |
 |---|---|
 | Old managers miss a failover whose few witnesses are down, and the replaced member takes over | The runs look alike, but the takeover could be refused while both other members have been silent since all managers restarted. That takes three faults, and one restarted log already waits for an operator |
-| The return of an item recreates a deleted key | A pop of the last item and a `DEL` leave the same data, but the primary executes the `DEL`, and could cancel the return |
-| A direct connection loses its items if the primary changes before their return | The former primary knows that it wrote no reply. The proxy returns them in the same case |
+| The return of an item recreates a deleted key | A pop of the last item and a `DEL` leave the same data, but the primary executes the `DEL`, and could cancel the return. Since fixed, except in scripts and across a change of primary |
+| A direct connection loses its items if the primary changes before their return | The former primary knows that it wrote no reply. The proxy returns them in the same case. Since fixed: it returns them through its successor |
 | A write outlasts the library's timeout without a stall | The server knows its age, and could refuse it before it starts |
-| An abandoned write is applied after a stop of both clocks of its primary | Release 0.3.0 refused it at a busy primary, with a round trip to the manager. A connection that is not accepted yet is visible in the listener's queue |
+| An abandoned write is applied after a stop of both clocks of its primary | Release 0.3.0 refused it at a busy primary, with a round trip to the manager. A connection that is not accepted yet is visible in the listener's queue; that part has since been fixed |
 | A transaction without writes ignores its lost `WATCH` | The refusal of write transactions would work for it too |
 | A program drops a server from its sum of `DBSIZE` at the first failover | Refusing `DBSIZE` in new clusters too prevents it. Each single reply is right |
 | A short pipeline that pauses between two requests is repeated or reordered where the server cannot forward | The pause does look like the end of a pipeline. But one error behind each applied write, as for long pipelines, would leave the store usable |
