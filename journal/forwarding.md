@@ -36,7 +36,9 @@ Loopback does not split pipelines, so only the simulator shows the duplicates. T
 - A duplicated `Open` frame reused a connection id, and the replies of the former connection caused a panic.
 - The simulated library found three duplicates: a read that ended the rejection of its burst, a read behind a write that the next primary committed, and discarded writes that were rejected after later requests.
 - An `UNCERTAIN` forwarded write took effect after a later direct read. The forwarder now holds its slot until the fence, and reads at the primary wait for logged forwarded writes.
-- Observing 128 requests at a stopping server let node-redis learn of the stop elsewhere and drop its requests, in 3 of 4 rolling restarts. With 8 it passed 3 of 3.
+- Observing 128 requests at a stopping server let node-redis learn of the stop elsewhere and drop its requests, in 3 of 4 rolling restarts. With 8 it passed 14 of 14.
+- GLIDE failed one `GET` at nearly every stop. Forwarding was the first guess, and wrong. `strace` showed that the server kept the connection open for an unacknowledged `MOVED`, and that the delayed
+  acknowledgment came with the next request, which the server discards. Now the server closes first, and only its exit waits. Answering that request would only repeat the state.
 
 ## What no server can do
 

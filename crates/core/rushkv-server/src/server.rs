@@ -112,6 +112,8 @@ pub struct Server {
     pub(crate) input_arrived_at: Instant,
     pub(crate) started_at: Option<Instant>,
     pub(crate) phase: Phase,
+    /// The closed connections whose unacknowledged replies delay the exit.
+    pub(crate) unacknowledged_connections: Vec<ConnectionId>,
     pub(crate) turn: TurnUsage,
     turn_share: TurnShare,
     next_sweep: Instant,
@@ -159,6 +161,7 @@ impl Server {
             input_age: Duration::ZERO,
             input_arrived_at: Instant::ZERO,
             started_at: None,
+            unacknowledged_connections: Vec::new(),
             phase: Phase::AwaitingMap,
             turn: TurnUsage::default(),
             turn_share: TurnShare::default(),

@@ -23,7 +23,7 @@ const MAX_UNSENT_SOCKET_BYTES: u32 = 256 << 10;
 /// Closing a socket with unread input resets it, which can destroy the last reply. A connection that the
 /// node has closed therefore discards input until the client closes too, for at most this long.
 const LINGER_TIMEOUT: Duration = Duration::from_secs(2);
-/// The limit instead of [`LINGER_TIMEOUT`] while encrypted replies wait for space in the socket.
+/// The limit instead of [`LINGER_TIMEOUT`] while encrypted replies wait for space in the socket, and at a stopping node.
 const UNSENT_OUTPUT_TIMEOUT: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -73,6 +73,8 @@ impl Client {
 
 pub(crate) struct Clients {
     pub listeners: Vec<Listener>,
+    /// Whether a shutdown has been requested. The node then waits for the delivery of replies on closed connections.
+    pub is_stopping: bool,
     registry: Registry,
     security: Arc<Security>,
     max_clients: usize,
@@ -94,6 +96,7 @@ impl Clients {
     ) -> Self {
         Self {
             listeners,
+            is_stopping: false,
             registry,
             security,
             max_clients,
@@ -293,7 +296,8 @@ impl Clients {
         }
         client.is_write_blocked = false;
         client.enqueue_if_ready(id, &mut self.ready_queue);
-        let timeout = if client.stream.has_unsent_bytes() { UNSENT_OUTPUT_TIMEOUT } else { LINGER_TIMEOUT };
+        let awaits_delivery = self.is_stopping || client.stream.has_unsent_bytes();
+        let timeout = if awaits_delivery { UNSENT_OUTPUT_TIMEOUT } else { LINGER_TIMEOUT };
         self.linger_deadlines.insert((read_clock() + timeout, id));
     }
 

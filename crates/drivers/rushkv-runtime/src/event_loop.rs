@@ -391,6 +391,7 @@ impl Driver {
                 Message::ShutdownRequested if self.shutdown_deadline == Instant::NEVER => {
                     tracing::info!("shutdown requested");
                     self.shutdown_deadline = read_clock() + SHUTDOWN_TIMEOUT;
+                    host.clients.is_stopping = true;
                     node.handle_event(host, Event::ShutdownRequested);
                 }
                 Message::ShutdownRequested => self.shutdown_deadline = Instant::ZERO,

@@ -61,7 +61,7 @@ impl ResendRisk {
 /// The state of a connection for [`ResendRisk::permits_close`].
 #[derive(Clone, Copy, Debug)]
 pub struct UnfinishedWork {
-    /// Whether a request has started, and the client's kernel has not acknowledged its reply.
+    /// Whether a request has started, and the close would lose its reply.
     pub has_replies: bool,
     /// Whether bytes have arrived that are not executed, even a part of a request.
     pub has_input: bool,

@@ -1,4 +1,4 @@
-//! The last phase of a stopping server: it starts no request, and closes each connection once its client has all replies.
+//! The last phase of a stopping server: it starts no request, and closes each connection once it has written all replies.
 //!
 //! The proxy closes its connections by the same rule, [`crate::ResendRisk::permits_close`]. The driver limits the duration.
 
@@ -53,8 +53,7 @@ impl Server {
         let (finished, unfinished): (Vec<_>, Vec<_>) = connections.partition(|&(id, connection)| {
             let work = UnfinishedWork {
                 has_replies: connection.has_backlog
-                    || connection.output.get_reservation_count() + connection.output.get_sendable_bytes() > 0
-                    || host.has_undelivered_output(id),
+                    || connection.output.get_reservation_count() + connection.output.get_sendable_bytes() > 0,
                 has_input: !connection.input.is_empty() || host.has_unread_input(id),
                 has_input_ended: connection.has_input_ended,
             };
@@ -62,8 +61,13 @@ impl Server {
         });
         let is_drained = unfinished.is_empty();
         for id in finished.into_iter().map(|(id, _)| id).collect::<Vec<_>>() {
+            // Only the exit waits for the acknowledgment. A busy client sends that with its next request, which would get no reply.
+            if host.has_undelivered_output(id) {
+                self.unacknowledged_connections.push(id);
+            }
             self.clients.close_connection(host, id);
         }
-        is_drained
+        self.unacknowledged_connections.retain(|&id| host.has_undelivered_output(id));
+        is_drained && self.unacknowledged_connections.is_empty()
     }
 }

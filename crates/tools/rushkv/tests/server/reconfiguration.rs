@@ -1,8 +1,11 @@
 //! The replies that a stock client gets while its partition changes.
 
-use std::io::Write;
+use std::io::{Read, Write};
+use std::net::{SocketAddr, TcpStream};
+use std::time::Duration;
 
 use anyhow::ensure;
+use socket2::{Domain, Socket, Type};
 
 use crate::common::{Cluster, PlainClient, Role, TIMEOUT, wait_until};
 use crate::{fetch_info_field, find_primary, parse_redirect, start_single_partition_cluster};
@@ -162,6 +165,47 @@ fn stopping_primary_answers_every_write_with_its_result_or_a_redirect() {
     assert_eq!(execute_with_retries(&new_primary, "GET key"), acknowledged_count.to_string());
 }
 
+/// Returns whether the server has ended its output to `client`, and awaits the acknowledgment in the TCP state FIN-WAIT-1.
+fn has_server_ended_output(client: &TcpStream) -> anyhow::Result<bool> {
+    let (server_port, client_port) = (client.peer_addr()?.port(), client.local_addr()?.port());
+    let (local_suffix, remote_suffix) = (format!(":{server_port:04X}"), format!(":{client_port:04X}"));
+    Ok(std::fs::read_to_string("/proc/net/tcp")?.lines().any(|line| {
+        let fields: Vec<_> = line.split_whitespace().collect();
+        fields[1].ends_with(&local_suffix) && fields[2].ends_with(&remote_suffix) && fields[3] == "04"
+    }))
+}
+
+/// A busy client acknowledges a reply with its next request. If the close waited for that, the request would always fail.
+#[test]
+fn stopping_server_closes_before_the_acknowledgment_of_a_reply_and_exits_after_it() {
+    let mut cluster = start_single_partition_cluster(&[]);
+    let address = find_primary(&cluster);
+    let (name, value) = (cluster.find_node(&address).unwrap(), "v".repeat(8 << 10));
+    // The reply exceeds the receive buffer, so its end stays unacknowledged until the client reads.
+    let socket = Socket::new(Domain::IPV4, Type::STREAM, None).unwrap();
+    socket.set_recv_buffer_size(1 << 10).unwrap();
+    socket.connect(&address.parse::<SocketAddr>().unwrap().into()).unwrap();
+    let mut client = TcpStream::from(socket);
+    client.write_all(format!("ECHO {value}\r\n").as_bytes()).unwrap();
+    client.peek(&mut [0]).unwrap();
+    let expected_reply = format!("${}\r\n{value}\r\n", value.len());
+    let reader = std::thread::spawn(move || {
+        wait_until(TIMEOUT, || {
+            ensure!(has_server_ended_output(&client)?, "the connection is open");
+            Ok(())
+        })
+        .unwrap();
+        // After the `LINGER_TIMEOUT` of a running server, or after an exit, this request would cause a reset.
+        std::thread::sleep(Duration::from_millis(2_500));
+        client.write_all(b"PING\r\n").unwrap();
+        let mut reply = String::new();
+        client.read_to_string(&mut reply).unwrap();
+        reply
+    });
+    cluster.stop_node(&name).unwrap();
+    assert_eq!(reader.join().unwrap(), expected_reply);
+}
+
 #[test]
 fn native_handshake_waits_for_the_first_map() {
     let mut cluster = start_single_partition_cluster(&[]);
@@ -169,7 +213,7 @@ fn native_handshake_waits_for_the_first_map() {
     let server = [cluster.find_node(&address).unwrap()];
     cluster.kill_nodes(&[&managers[..], &server].concat()).unwrap();
     cluster.restart_nodes(&server).unwrap();
-    wait_until(TIMEOUT, || Ok(std::net::TcpStream::connect(&address)?)).unwrap();
+    wait_until(TIMEOUT, || Ok(TcpStream::connect(&address)?)).unwrap();
     let mut client = PlainClient::connect(&address);
     client.assert_replies(&[("RKV.NATIVE 1", "-CLUSTERDOWN")]);
     cluster.restart_nodes(&managers).unwrap();
