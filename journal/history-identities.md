@@ -64,3 +64,12 @@ The swarm catches the three planted bugs within 6, 21 and 102 seeds.
 
 Servers store no map there. The mapless rebuild is deleted anyway, because such a cluster can still run release 0.3.0, which has it. A directory refuses 0.3.0 from the
 *prepared* version on, so servers store the map from that point, before it has term ids.
+
+## Found by the full swarm
+
+Six of the first 17,000 seeds failed `convergence`, all after a restart of all managers with half of the servers' disks lost. Batches of 2,000 seeds had shown none.
+
+- **A rebuild never started** (2 seeds). The elected leader lacked reports and refused to act. It passed the rebuild to the follower with the highest rank, which had heard a store before its disk was emptied, saw no
+  obstacle, and ignored the request. Any unverified manager now accepts a rebuild. Plan: `rebuild_goes_to_a_follower_with_more_reports_than_its_leader`.
+- **The simulated operator did not act** (4 seeds). A disk from before its server joined has the store's id, but no cluster and no map, so the managers rightly treat it as empty. The simulator counted it as intact.
+  Its operator now empties that disk and names it in `--gone`, as the error advises. This widens the swarm's exemption for a lost quorum by that one case.

@@ -165,7 +165,8 @@ impl Simulation {
         if self.wait_until(self.world.now + OBSERVATION_PERIOD, |simulation| !is_unverifiable(simulation))? {
             return Ok(());
         }
-        let (injector, scope) = self.get_injector();
+        let (injector, mut scope) = self.get_injector();
+        injector.empty_unjoined_servers(&mut scope);
         let stores = scope
             .cluster
             .map

@@ -88,8 +88,9 @@ impl LeaderlessHandler {
         let is_stale_leader = consensus.get_leader_term().is_some() && obstacle.is_some();
         let is_uninitialized = consensus.get_state().group.is_none() && !consensus.has_peer_with_state(now);
         let is_stuck = is_unanswered && (is_leaderless || is_stale_leader);
-        // The follower of a stale leader may have the most recent log.
-        let may_rebuild = is_unanswered && (is_leaderless || obstacle.is_some());
+        // The follower of a stale leader may have the most recent log. It may also have reports that the leader has missed.
+        let is_unverified = consensus.get_state().needs_server_quorum() && !consensus.is_history_verified();
+        let may_rebuild = is_unanswered && (is_leaderless || is_unverified || obstacle.is_some());
         let is_forming = consensus.get_state().group.is_some() && !consensus.get_state().is_formed;
         let reply = match parse_request(body) {
             Err(message) => AdminReply::Error { message },

@@ -3,6 +3,7 @@
 use rushkv_types::{Configuration, PartitionId, StoreId};
 
 use super::{Injector, Scope};
+use crate::plan::{DataLoss, StopKind};
 
 impl Injector {
     /// Returns whether `store` is on its disk, and its machine is not part of an outage.
@@ -14,13 +15,34 @@ impl Injector {
         })
     }
 
+    /// Returns whether `store` is available and knows its cluster. A disk from before it joined counts as an empty one.
+    fn can_answer_managers(&self, scope: &Scope<'_>, store: StoreId) -> bool {
+        let machine = scope.cluster.find_store(scope.world, store);
+        let replicator = machine.and_then(|machine| scope.cluster.get_replicator(machine));
+        self.is_store_available(scope, store) && replicator.is_none_or(|run| run.get_cluster().is_some())
+    }
+
+    /// Empties the disks from before their servers joined, because a rebuild declares those stores gone.
+    pub(crate) fn empty_unjoined_servers(&mut self, scope: &mut Scope<'_>) {
+        for store in scope.cluster.map.iter_current_stores().collect::<Vec<_>>() {
+            if self.is_store_available(scope, store)
+                && !self.can_answer_managers(scope, store)
+                && let Some(machine) = scope.cluster.find_store(scope.world, store)
+            {
+                self.record_data_loss(scope, machine, DataLoss::EmptyDisk);
+                self.stop_node(scope, machine, StopKind::PowerLoss, scope.world.now);
+                self.replace_disk(scope, machine);
+            }
+        }
+    }
+
     /// Returns whether all managers have restarted, and at most half of the servers can report an intact stored map.
     pub(crate) fn lacks_reporting_servers(&self, scope: &Scope<'_>) -> bool {
         let cluster = &*scope.cluster;
         let can_report = |store: &StoreId| {
             let replicator =
                 cluster.find_store(scope.world, *store).and_then(|machine| cluster.get_replicator(machine));
-            self.is_store_available(scope, *store)
+            self.can_answer_managers(scope, *store)
                 && replicator.is_none_or(|run| !run.build_history_report().is_damaged)
         };
         let (reporting_stores, other_stores): (Vec<_>, Vec<_>) =
