@@ -45,3 +45,10 @@ An outage of 1.5 to 10 s now gives errors for writes that used to succeed late. 
 
 A reply that takes longer than the library's timeout without a stall, behind a long request or under backpressure, can still be repeated. Refusing it would fail the bulk loads that rely on backpressure.
 So can one whose server freezes or whose connection breaks: the repetition has the bytes of a new write.
+
+## Found by the full swarm
+
+- **An expired fence was taken for an answer** (1 of 48,000 seeds). After a suspension, the partition refused the fence as expired. That refusal is not logged, the client released the slot, and the write committed after a later read.
+  The client now renews the deadline of a fence until it is logged. Plan: `expired_fence_lets_a_read_pass_its_write`.
+- **A stopping server waited for itself** (1 seed). It was the only verified member of a partition, so that partition needed its exit. It also had an uncertain forwarded write there, behind which each request of a busy pipeline
+  waited for the hold timeout, so the connection never drained. A draining server now refuses those at once. Plan: `uncertain_forwarded_write_keeps_a_stopping_member_running`.

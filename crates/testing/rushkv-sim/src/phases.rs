@@ -101,6 +101,7 @@ impl Simulation {
         }
         self.wait_for_host_spread(&plan.topology)?;
         self.check_retention()?;
+        self.wait_for_agreed_time()?;
         self.read_all_keys()?;
         self.check_client_history(plan)
     }
@@ -225,6 +226,21 @@ impl Simulation {
             );
             return Err(Violation::new(ViolationKind::Convergence, partition, message + &description));
         }
+    }
+
+    /// Waits while a server keeps an agreed time that is far from its own, by now correct, clock. It gets one if most clocks
+    /// that it hears at its start are wrong within one second, and then refuses the keys in between for a minute.
+    fn wait_for_agreed_time(&mut self) -> Result<(), Violation> {
+        let is_corrected = self.wait_until(self.world.now + CONVERGENCE_DEADLINE, |simulation| {
+            let cluster = &simulation.cluster;
+            cluster.get_servers().filter_map(|machine| cluster.get_replicator(machine)).all(|replicator| {
+                let (clock, now) = (replicator.get_wall_clock(), rushkv_types::Instant::ZERO);
+                clock.get_estimated_time(now).abs_diff(clock.get_local_time(now))
+                    < SERVICE_DEADLINE / MILLISECOND
+            })
+        })?;
+        let message = "a server keeps a wrong agreed time although all clocks are correct".to_owned();
+        if is_corrected { Ok(()) } else { Err(Violation::new(ViolationKind::Convergence, None, message)) }
     }
 
     /// Reads every key that was ever written, so that the history check notices a lost write. Each batch of reads must

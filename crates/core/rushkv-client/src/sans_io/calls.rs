@@ -75,6 +75,8 @@ pub(super) struct CallState {
     pub is_abandoned: bool,
     /// Whether the call waits for the fence of an earlier write.
     pub is_fenced: bool,
+    /// The call is the fence of an uncertain write.
+    pub is_fence: bool,
     /// Present for a pop whose items must not be lost.
     pub pop_source: Option<PopSource>,
     /// Delays the new calls of the slot while an abandoned pop or a return is unfinished.

@@ -151,6 +151,7 @@ impl<Token> ClientCore<Token> {
         let index = self.calls.insert_call(&request, now + self.settings.call_timeout, owner);
         let call = self.calls.get_call_mut(index);
         (call.envelope, call.is_uncertain, call.needs_primary) = (envelope, is_write, true);
+        call.is_fence = is_write;
         self.route_call(index);
         index
     }

@@ -439,7 +439,8 @@ impl<Token> ClientCore<Token> {
     /// Appends a queued call to the output of its server.
     fn encode_call(&mut self, index: CallIndex) {
         let call = self.calls.get_call_mut(index);
-        if let Some(envelope) = call.envelope.as_mut().filter(|_| !call.is_uncertain) {
+        let may_set_expiry = !call.is_uncertain || (call.was_expired && call.is_fence);
+        if let Some(envelope) = call.envelope.as_mut().filter(|_| may_set_expiry) {
             let expiry = call.deadline + self.settings.expiry_margin;
             let partition = &self.partitions[get_partition(call.slot, self.partitions.len() as u32)];
             let lifetime_ms = (self.settings.call_timeout + self.settings.expiry_margin).as_millis() as u64;

@@ -226,7 +226,9 @@ impl<Token> ClientCore<Token> {
                 let partition = get_partition(call.slot, self.partitions.len() as u32);
                 self.partitions[partition].time_floor = time;
             }
-            let can_renew_expiry = is_expired && !call.is_uncertain;
+            // An expired fence proves nothing: its refusal is not logged, and the write may meet an earlier time.
+            let is_expired_fence = call.is_fence && native::parse_expired_reply(reply).is_some();
+            let can_renew_expiry = is_expired && (!call.is_uncertain || is_expired_fence);
             if can_renew_expiry || code == b"UNCERTAIN" || is_retryable_error(reply) {
                 call.was_expired |= can_renew_expiry;
                 self.last_obstacle = get_error_text(reply);

@@ -49,6 +49,16 @@ impl Server {
         }
         // A redirect would let the request pass that write.
         if self.forwarding.sessions.has_uncertain_write(slot..slot + 1) {
+            // The partition may serve again only after this server has exited, which each waiting request delays.
+            if self.is_draining() {
+                self.refuse_request(
+                    host,
+                    origin,
+                    partition,
+                    "has an uncertain write at this stopping server",
+                );
+                return Break(None);
+            }
             return Break(Some(self.forwarding.begin_wait(partition)));
         }
         if self.forwarding.sessions.find_slot_load(origin.connection, slot).is_some() {
