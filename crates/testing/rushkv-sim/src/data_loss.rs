@@ -77,7 +77,7 @@ impl Simulation {
         if let Ok(AdminReply::Recovery { silent_servers, plan: None, .. }) = result.clone() {
             removed_servers = silent_servers;
             for server in removed_servers.iter().cloned() {
-                self.repeat_admin_request(&AdminRequest::Remove { server })?;
+                self.repeat_admin_request(&AdminRequest::Abandon { server })?;
             }
             result = self.execute_admin_request(&preview)?;
         }

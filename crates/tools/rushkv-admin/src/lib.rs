@@ -80,6 +80,9 @@ enum AdminCommand {
     Remove {
         /// The server's client address, peer address or store id, or the manager's address.
         server: String,
+        /// Removes a stopped server although it has superseded replicas.
+        #[arg(long)]
+        accept_data_loss: bool,
     },
     /// Shows or controls the balancer.
     Balance {
@@ -176,7 +179,8 @@ async fn run_subcommand(client: &AdminClient, command: AdminCommand, is_json: bo
         AdminCommand::Drain { server, cancel: true, .. } => AdminRequest::Activate { server },
         AdminCommand::Drain { server, no_wait: true, .. } => AdminRequest::Drain { server },
         AdminCommand::Drain { server, .. } => return operations::drain_server(client, server, is_json).await,
-        AdminCommand::Remove { server } => AdminRequest::Remove { server },
+        AdminCommand::Remove { server, accept_data_loss: true } => AdminRequest::Abandon { server },
+        AdminCommand::Remove { server, .. } => AdminRequest::Remove { server },
         AdminCommand::Balance { action } => match action.unwrap_or(BalanceAction::Plan) {
             BalanceAction::Plan => AdminRequest::PlanBalance,
             BalanceAction::Pause => AdminRequest::SetBalancePaused { is_paused: true },

@@ -169,27 +169,42 @@ impl Source {
         min_version: Version,
         path: &Path,
     ) -> anyhow::Result<anyhow::Result<PartitionRecord>> {
+        let describe_error = || format!("cannot write {}", path.display());
+        let mut file = File::create(path).with_context(describe_error)?;
+        let write_commands = async |commands: &[u8]| {
+            file.write_all(commands).with_context(describe_error)?;
+            workers.record_bytes(commands.len()).await
+        };
+        let record = self.receive_export(partition, reply, min_version, write_commands).await?;
+        file.sync_all().with_context(describe_error)?;
+        Ok(record)
+    }
+
+    /// Passes each chunk of the export that `reply` has opened to `consume`. The inner error is an interruption.
+    pub async fn receive_export(
+        &mut self,
+        partition: PartitionId,
+        reply: &Reply<'_>,
+        min_version: Version,
+        mut consume: impl AsyncFnMut(&[u8]) -> anyhow::Result<()>,
+    ) -> anyhow::Result<anyhow::Result<PartitionRecord>> {
         let Some([id, version]) = reply.as_array() else { bail!("unexpected reply {reply:?}") };
         let (id, version) = (decode_unsigned(id)?.to_string(), Version(decode_unsigned(version)?));
         ensure!(
             version >= min_version,
             "the snapshot has version {version}, expected at least {min_version}"
         );
-        let describe_error = || format!("cannot write {}", path.display());
-        let mut file = File::create(path).with_context(describe_error)?;
         let (mut hasher, mut size_bytes, mut chunk_index) = (digest::Context::new(&digest::SHA256), 0, 0);
         loop {
             let chunk = match self.read_chunk(&id, chunk_index).await? {
                 Ok(chunk) => chunk,
                 Err(error) => return Ok(Err(error)),
             };
-            file.write_all(&chunk.commands).with_context(describe_error)?;
             hasher.update(&chunk.commands);
             size_bytes += chunk.commands.len() as u64;
             chunk_index += 1;
-            self.keep_export_open(&id, workers.record_bytes(chunk.commands.len())).await?;
+            self.keep_export_open(&id, consume(&chunk.commands)).await?;
             if chunk.is_last {
-                file.sync_all().with_context(describe_error)?;
                 let (key_count, sha256) = (chunk.key_count, hex::encode(hasher.finish()));
                 return Ok(Ok(PartitionRecord { id: partition, version, key_count, size_bytes, sha256 }));
             }

@@ -59,9 +59,7 @@ pub async fn run_superseded(
         }
         SupersededAction::Discard { ids, exported } => {
             let replicas = match exported {
-                Some(directory) => {
-                    select_exported_replicas(status.superseded, &status.cluster, &directory).await?
-                }
+                Some(directory) => select_exported_replicas(client, status.superseded, &directory).await?,
                 None => select_replicas(status.superseded, &ids)?,
             };
             discard_replicas(client, &replicas).await?;
@@ -90,28 +88,30 @@ fn select_replicas(
 }
 
 /// Returns the elements of `replicas` that have a subdirectory in `directory`. Fails if one is incomplete, damaged,
-/// or from another cluster or version: ids can repeat after a rollback of the server's disk.
+/// or differs from what its server holds: ids and versions can repeat after a rollback of the server's disk.
 async fn select_exported_replicas(
+    client: &AdminClient,
     mut replicas: Vec<SupersededStatus>,
-    cluster: &str,
     directory: &Path,
 ) -> anyhow::Result<Vec<SupersededStatus>> {
     ensure!(directory.is_dir(), "{} is not a directory", directory.display());
     replicas.retain(|replica| directory.join(&replica.id).exists());
+    let mut source = Source::new(client.get_config().clone());
     for replica in &replicas {
         let directory = directory.join(&replica.id);
         let manifest = Manifest::read_from(&directory)?;
-        for record in &manifest.partitions {
-            ensure!(
-                manifest.cluster == cluster && record.version == replica.last_version,
-                "{} is the export of another replica: it has version {} of cluster {}, expected version {} of cluster {cluster}",
-                directory.display(),
-                record.version,
-                manifest.cluster,
-                replica.last_version
-            );
-            visit_commands(&directory, record, async |_, _| Ok(())).await?;
-        }
+        let reply = execute_subcommand(&mut source, "OPEN-SUPERSEDED", replica).await?;
+        let expected = source
+            .receive_export(PartitionId::FIRST, &reply, replica.last_version, async |_| Ok(()))
+            .await??;
+        ensure!(
+            matches!(&manifest.partitions[..], [record] if record.sha256 == expected.sha256),
+            "{} is the export of another replica: {} on {} has other contents",
+            directory.display(),
+            replica.id,
+            replica.server
+        );
+        visit_commands(&directory, &manifest.partitions[0], async |_, _| Ok(())).await?;
     }
     Ok(replicas)
 }

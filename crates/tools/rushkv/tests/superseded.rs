@@ -7,6 +7,8 @@ use std::path::Path;
 use anyhow::ensure;
 use common::{TIMEOUT, TestCluster, execute_on_primary, wait_until};
 
+const EMPTY_SHA256: &str = "e3b0c44298fc1c149afbf4c8996fb92427ae41e4649b934ca495991b7852b855";
+
 #[test]
 fn writes_that_a_forced_recovery_loses_are_exported_restored_and_discarded() {
     let mut cluster = TestCluster::start(3);
@@ -78,21 +80,19 @@ fn writes_that_a_forced_recovery_loses_are_exported_restored_and_discarded() {
     wait_for_count(0);
 }
 
-/// Checks that `discard --exported directory_name` fails while the manifest of `backup` has another cluster or version.
+/// Checks that `discard --exported directory_name` fails while `backup` is an intact export with the same cluster and
+/// version, but other contents.
 fn assert_foreign_export_is_refused(cluster: &TestCluster, directory_name: &str, backup: &Path) {
-    let manifest_path = backup.join("manifest.json");
-    let manifest = std::fs::read_to_string(&manifest_path).unwrap();
-    for (pointer, value) in
-        [("/cluster", "0000000000000001".into()), ("/partitions/0/version", 1_000_000.into())]
-    {
-        let mut other_manifest: serde_json::Value = serde_json::from_str(&manifest).unwrap();
-        *other_manifest.pointer_mut(pointer).unwrap() = value;
-        std::fs::write(&manifest_path, other_manifest.to_string()).unwrap();
-        let error = cluster
-            .run_admin(&["superseded", "discard", "--exported", directory_name])
-            .unwrap_err()
-            .to_string();
-        assert!(error.contains("is the export of another replica"), "{pointer}: {error}");
-    }
+    let (manifest_path, data_path) = (backup.join("manifest.json"), backup.join("partition-00000.resp"));
+    let (manifest, data) = (std::fs::read(&manifest_path).unwrap(), std::fs::read(&data_path).unwrap());
+    let mut other_manifest: serde_json::Value = serde_json::from_slice(&manifest).unwrap();
+    let record = &mut other_manifest["partitions"][0];
+    (record["key_count"], record["size_bytes"], record["sha256"]) = (0.into(), 0.into(), EMPTY_SHA256.into());
+    std::fs::write(&manifest_path, other_manifest.to_string()).unwrap();
+    std::fs::write(&data_path, "").unwrap();
+    let error =
+        cluster.run_admin(&["superseded", "discard", "--exported", directory_name]).unwrap_err().to_string();
+    assert!(error.contains("is the export of another replica"), "{error}");
     std::fs::write(&manifest_path, manifest).unwrap();
+    std::fs::write(&data_path, data).unwrap();
 }

@@ -39,6 +39,11 @@ pub enum AdminRequest {
         /// The server, or a manager's address.
         server: String,
     },
+    /// Like [`AdminRequest::Remove`], also for a stopped server that has superseded replicas.
+    Abandon {
+        /// The server.
+        server: String,
+    },
     /// Returns [`AdminReply::Recovery`] for partitions that cannot recover automatically.
     Recover {
         /// The partitions; empty selects all that cannot recover.

@@ -208,8 +208,8 @@ fn decide_request(view: &ClusterView, request: AdminRequest) -> Result<Decision,
             check_drain(view, record)?;
             set_state(record, StoreState::Draining)
         }
-        AdminRequest::Remove { server } => {
-            let record = find_server(&view.state, &server)?;
+        AdminRequest::Remove { ref server } | AdminRequest::Abandon { ref server } => {
+            let record = find_server(&view.state, server)?;
             let store = record.member.store;
             let replica_count =
                 view.state.map.partitions.iter().filter(|partition| partition.contains_store(store)).count();
@@ -218,7 +218,7 @@ fn decide_request(view: &ClusterView, request: AdminRequest) -> Result<Decision,
                     "server {server} is up and has {replica_count} replicas; drain or stop it first"
                 ));
             }
-            check_removal(view, store)?;
+            check_removal(view, store, matches!(request, AdminRequest::Abandon { .. }))?;
             set_state(record, StoreState::Removed)
         }
         AdminRequest::Recover { accept_data_loss: true, .. } => return Err(MISSING_PLAN_MESSAGE.to_owned()),

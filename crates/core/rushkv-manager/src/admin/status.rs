@@ -44,7 +44,7 @@ pub fn build_status(
         );
     }
     let superseded = list_superseded(view);
-    warnings.extend(describe_superseded(&superseded));
+    warnings.extend(describe_superseded(view));
     warnings.extend(list_space_warnings(view));
     let initial_manager_count = state.initial_size.manager_count;
     if managers.len() < initial_manager_count as usize {

@@ -1,8 +1,11 @@
 //! The superseded replicas that the servers have reported.
 
+use std::collections::BTreeMap;
+
 use rushkv_types::StoreId;
 
 use super::SupersededStatus;
+use crate::history::join_addresses;
 use crate::view::ClusterView;
 
 /// Describes the superseded replicas of all stores that are not gone, by partition.
@@ -25,25 +28,50 @@ pub(super) fn list_superseded(view: &ClusterView) -> Vec<SupersededStatus> {
     statuses
 }
 
-/// Returns a warning if any of `statuses` may hold acknowledged writes.
-pub(super) fn describe_superseded(statuses: &[SupersededStatus]) -> Option<String> {
-    let count = statuses.iter().filter(|status| !status.is_unconfirmed).count();
-    (count > 0).then(|| {
+/// Returns the number of superseded replicas of `store` that may hold acknowledged writes.
+fn count_superseded(view: &ClusterView, recorded_counts: &BTreeMap<StoreId, u32>, store: StoreId) -> usize {
+    let reported_count =
+        view.stores[&store].superseded.iter().filter(|replica| !replica.is_unconfirmed).count();
+    reported_count.max(recorded_counts.get(&store).map_or(0, |count| *count as usize))
+}
+
+/// Returns a warning if any superseded replica may hold acknowledged writes.
+pub(super) fn describe_superseded(view: &ClusterView) -> Option<String> {
+    let recorded_counts = view.state.get_superseded_counts();
+    let counts = view
+        .state
+        .map
+        .iter_current_stores()
+        .map(|store| (store, count_superseded(view, &recorded_counts, store)));
+    let (stores, counts): (Vec<_>, Vec<_>) = counts.filter(|(_, count)| *count > 0).unzip();
+    (!stores.is_empty()).then(|| {
         format!(
-            "{count} superseded replicas may hold writes that the cluster lacks; export and discard them with `rushkv \
-             admin superseded`"
+            "{} superseded replicas may hold writes that the cluster lacks, on {}; export and discard them with `rushkv \
+             admin superseded`",
+            counts.iter().sum::<usize>(),
+            join_addresses(stores.iter().map(|store| view.state.get_address(*store)))
         )
     })
 }
 
-/// Fails if the running `store` has a superseded replica that its removal would make unreachable.
-pub(super) fn check_removal(view: &ClusterView, store: StoreId) -> Result<(), String> {
-    let store_view = &view.stores[&store];
-    match store_view.superseded.iter().filter(|replica| store_view.is_up && !replica.is_unconfirmed).count() {
+/// Fails if `store` has a superseded replica that its removal would make unreachable. `accept_data_loss` overrides that
+/// for a stopped store.
+pub(super) fn check_removal(
+    view: &ClusterView,
+    store: StoreId,
+    accept_data_loss: bool,
+) -> Result<(), String> {
+    let count = count_superseded(view, &view.state.get_superseded_counts(), store);
+    let (address, is_up) = (view.state.get_address(store), view.stores[&store].is_up);
+    match count {
         0 => Ok(()),
-        count => Err(format!(
-            "server {} has {count} superseded replicas; export and discard them with `rushkv admin superseded` first",
-            view.state.get_address(store)
+        _ if is_up => Err(format!(
+            "server {address} has {count} superseded replicas; export and discard them with `rushkv admin superseded` first"
+        )),
+        _ if accept_data_loss => Ok(()),
+        _ => Err(format!(
+            "server {address} has {count} superseded replicas; start it and export them with `rushkv admin superseded`, \
+             or add --accept-data-loss if its disk is lost"
         )),
     }
 }

@@ -13,6 +13,7 @@ mod managers;
 mod rebuild;
 mod recovery_points;
 mod stores;
+mod superseded_counts;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -135,6 +136,11 @@ pub enum Command {
     },
     /// Half of the servers have stored this revision.
     RecordStableRevision(u64),
+    /// The number of superseded replicas of `member` that may hold acknowledged writes.
+    CountSuperseded {
+        member: Member,
+        count: u32,
+    },
 }
 
 /// What the leader must do after commands were applied.
@@ -211,6 +217,7 @@ impl ClusterState {
         match command {
             Command::StartTerm { term_id } => self.start_term(term_id),
             Command::RecordStableRevision(revision) => self.record_stable_revision(revision),
+            Command::CountSuperseded { member, count } => self.record_superseded_count(member, count),
             Command::Register { store, info, boot_id, previous_incarnation } => {
                 self.register_store(store, info, boot_id, previous_incarnation, effects);
             }

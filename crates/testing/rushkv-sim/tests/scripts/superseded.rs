@@ -194,6 +194,28 @@ fn only_the_operator_discards_a_superseded_replica() {
 }
 
 #[test]
+fn new_manager_leader_refuses_to_remove_a_stopped_server_with_a_superseded_replica() {
+    let mut script = Script::start_cluster(1, |plan: &mut Plan| plan.topology.server_count = 4);
+    let third = lose_write_to_two_old_disks(&mut script, true);
+    let server = wait_for_superseded(&mut script, third).server;
+    script.inject_fault(&[third], POWER_LOSS, 20_000);
+    script.inject_fault(&MANAGERS, POWER_LOSS, 100);
+    script.run_for(10_000);
+    let warnings = fetch_status(&mut script).warnings;
+    assert!(
+        warnings.iter().any(|text| text.contains("1 superseded") && text.contains(&server)),
+        "{warnings:?}"
+    );
+    let reply = script.execute_admin_request(&AdminRequest::Remove { server: server.clone() });
+    assert!(
+        matches!(&reply, AdminReply::Error { message } if message.contains("--accept-data-loss")),
+        "{reply:?}"
+    );
+    let reply = script.execute_admin_request(&AdminRequest::Abandon { server });
+    assert!(matches!(reply, AdminReply::Done { .. }), "{reply:?}");
+}
+
+#[test]
 fn forced_recovery_supersedes_the_replicas_of_the_members_that_return() {
     run_script(|script| {
         script.execute_command("SET {s}:k 1");
