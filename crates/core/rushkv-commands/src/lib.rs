@@ -12,6 +12,7 @@
 #![allow(clippy::disallowed_macros, reason = "the flag of `containment` is set only during one call")]
 
 mod arguments;
+pub mod changes;
 mod collection;
 mod command;
 mod containment;
