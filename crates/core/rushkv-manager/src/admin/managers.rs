@@ -4,9 +4,9 @@
 //! the next. These requests therefore wait until every manager has answered after their arrival, or its hello expires.
 //! They wait likewise for a heartbeat and a link check of every server, and for every manager's disk to sync a new entry.
 
-use rushkv_types::Instant;
 use rushkv_types::control::{ManagerRequest, ToManager};
 use rushkv_types::driver::Host;
+use rushkv_types::{FeatureVersion, Instant};
 
 use super::{AdminReply, AdminRequest, ManagerStatus, parse_request};
 use crate::consensus::Consensus;
@@ -112,6 +112,9 @@ pub fn plan_manager_removal(
     if state.managers[&id].is_voter {
         check_former_majority(remaining_count, managers)
             .map_err(|cause| format!("manager {address} was not removed, because {cause}"))?;
+        if state.get_feature_version() >= FeatureVersion::V1 {
+            return Ok(ManagerChange::AnnounceRemoval(id));
+        }
     }
     Ok(ManagerChange::Remove(id))
 }

@@ -18,7 +18,8 @@ use super::{Consensus, QUARANTINE_TICKS, build_empty_image, get_tick};
 use crate::admin::{AdminReply, ManagerStatus};
 use crate::follower_checks::FollowerLinks;
 use crate::state::{
-    ClusterState, Command, GroupId, InitialSize, ManagerChange, ManagerId, Members, is_voter, iter_voters,
+    ClusterState, Command, GroupId, InitialSize, LeavingManager, ManagerChange, ManagerId, Members, is_voter,
+    iter_voters,
 };
 
 /// A leader with a bad reach lets the others campaign for this many election timeouts. It may have the only log that
@@ -313,6 +314,8 @@ impl Consensus {
             || !self.get_state().is_formed
             || self.peers.iter_announcements(now).any(|(_, peer)| !peer.hello.is_verified);
         self.next_hello_at = now + get_tick(&self.settings) * if is_awaited { 1 } else { IDLE_HELLO_TICKS };
+        let mut extensions = self.announce_history(self.get_own_versions().build_extensions());
+        self.raft.log.get_leaving_member().inspect(|id| extensions.set(&LeavingManager(*id)));
         let hello = Hello {
             term: self.durable_term,
             last_entry: self.get_last_entry(),
@@ -331,7 +334,7 @@ impl Consensus {
             members: self.raft.log.get_members().clone(),
             quorum_round_trip: self.measure_quorum_round_trip(now),
             linked_managers: Some(self.peers.iter_announcements(now).map(|(_, peer)| peer.id).collect()),
-            extensions: self.announce_history(self.get_own_versions().build_extensions()),
+            extensions,
         };
         let mut addresses = self.list_configured_addresses();
         addresses.extend(self.raft.log.get_members().values().map(|record| record.address.clone()));
@@ -379,10 +382,11 @@ impl Consensus {
             return;
         }
         // An old disk has old member lists, so the most recent ones of any manager count. The last change may or may
-        // not commit, so the members before and after it both do.
+        // not commit, so the members before and after it both do. So do those after an announced removal.
         let group = self.get_state().group;
         let mut applied = (self.get_applied_index(), &self.get_state().managers);
-        let mut latest = (self.get_last_entry(), self.raft.log.get_members());
+        let mut latest =
+            (self.get_last_entry(), self.raft.log.get_members(), self.raft.log.get_leaving_member());
         for (_, Announcement { hello, .. }) in
             self.peers.iter_announcements(now).filter(|(_, peer)| peer.group == group)
         {
@@ -390,10 +394,13 @@ impl Consensus {
                 applied = (hello.applied_index, &hello.applied_members);
             }
             if hello.last_entry > latest.0 {
-                latest = (hello.last_entry, &hello.members);
+                latest = (hello.last_entry, &hello.members, LeavingManager::find_id(&hello.extensions));
             }
         }
-        let answers = [applied.1, latest.1].map(|members| self.collect_answers(members, now));
+        let mut remaining_members = latest.1.clone();
+        remaining_members.retain(|id, _| Some(*id) != latest.2);
+        let answers =
+            [applied.1, latest.1, &remaining_members].map(|members| self.collect_answers(members, now));
         let mut verification = self.verification;
         verification.process_answers(&answers, self.raft.log.is_damaged(), now);
         let was_verified = std::mem::replace(&mut self.verification, verification).is_verified();
@@ -459,7 +466,7 @@ impl Consensus {
                         .then(|| ManagerChange::AddLearner(peer.id, address.clone()))
                 }
             });
-        if let Some(change) = change {
+        if let Some(change) = self.raft.log.get_leaving_member().map(ManagerChange::Remove).or(change) {
             self.propose_command(host, &Command::ChangeManagers(change));
         }
     }

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use rushkv_types::Address;
+use rushkv_types::extension::{Extension, Extensions};
 use serde::{Deserialize, Serialize};
 
 use super::{ClusterState, Effects};
@@ -27,6 +28,26 @@ pub enum ManagerChange {
     AddLearner(ManagerId, Address),
     Promote(ManagerId),
     Remove(ManagerId),
+    /// Commits the intent to remove a voter, which the leader then does. It needs feature version 1.
+    ///
+    /// A removal commits with a majority of the remaining voters, so the witnesses of a restarted manager may all lack it.
+    /// They cannot all lack its announcement.
+    AnnounceRemoval(ManagerId),
+}
+
+/// The extension of the state and of a hello that names the last [`ManagerChange::AnnounceRemoval`]. Ids are not reused.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct LeavingManager(pub ManagerId);
+
+impl Extension for LeavingManager {
+    const TAG: &'static str = "leaving-manager";
+}
+
+impl LeavingManager {
+    /// Returns the id in `extensions`.
+    pub fn find_id(extensions: &Extensions) -> Option<ManagerId> {
+        Some(extensions.get::<Self>().ok()??.0)
+    }
 }
 
 impl ManagerChange {
@@ -43,6 +64,7 @@ impl ManagerChange {
                 record.address.clone()
             }),
             Self::Remove(id) => members.remove(id).map(|record| record.address),
+            Self::AnnounceRemoval(id) => members.get(id).map(|record| record.address.clone()),
         }
     }
 }
@@ -67,11 +89,12 @@ impl ClusterState {
     }
 
     pub(super) fn change_managers(&mut self, change: &ManagerChange, effects: &mut Effects) {
-        let address = change.apply_to(&mut self.managers).expect("only a member is promoted or removed");
+        let Some(address) = change.apply_to(&mut self.managers) else { return };
         let outcome = match change {
             ManagerChange::AddLearner(..) => "joined as a learner",
             ManagerChange::Promote(_) => "became a voter",
             ManagerChange::Remove(_) => REMOVAL_OUTCOME,
+            ManagerChange::AnnounceRemoval(id) => return self.extensions.set(&LeavingManager(*id)),
         };
         self.is_formed |= iter_voters(&self.managers).count() >= self.initial_size.manager_count as usize;
         self.events.record_event(format!("manager {address} {outcome}"), None, effects);

@@ -29,7 +29,7 @@ use serde::{Deserialize, Serialize};
 use crate::admin::{AdminReply, Counters, encode_reply};
 use events::EventLog;
 use history::HistoryState;
-pub use managers::{ManagerChange, ManagerId, ManagerRecord, Members, is_voter, iter_voters};
+pub use managers::{LeavingManager, ManagerChange, ManagerId, ManagerRecord, Members, is_voter, iter_voters};
 
 /// The number of administrative replies kept for retransmitted requests.
 const MAX_ADMIN_REPLY_COUNT: usize = 64;

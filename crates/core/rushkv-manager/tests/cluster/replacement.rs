@@ -3,6 +3,8 @@
 use std::collections::BTreeMap;
 
 use rushkv_manager::admin::{AdminReply, AdminRequest, RebuildOptions};
+use rushkv_types::control::{ManagerRequest, ToManager};
+use rushkv_types::frame::{FrameKind, encode_frame};
 use rushkv_types::{Epoch, PartitionId};
 
 use crate::disk::{MemoryDisk, UNREADABLE_CONTENTS};
@@ -307,6 +309,61 @@ fn removal_succeeds_only_with_a_majority_of_the_former_voters_and_can_be_repeate
         cluster.run_admin(&AdminRequest::Remove { server: "manager-9".to_owned() }),
         "no server or manager",
     );
+}
+
+/// Stops the successor of the leader among four managers, and requests its removal once. Returns when the leader has tested
+/// the disks, with the indexes of the leader and of the others.
+fn start_manager_removal() -> (Cluster, [usize; 4]) {
+    let mut cluster = Cluster::create(8, 4, 3, 4);
+    let leader = cluster.find_leader().unwrap();
+    let indexes = [0, 1, 2, 3].map(|offset| (leader + offset) % 4);
+    cluster.managers[indexes[1]].manager = None;
+    cluster.run_for(1_000);
+    let request = AdminRequest::Remove { server: format!("manager-{}", indexes[1]) };
+    let message = ToManager {
+        cluster: cluster.servers[0].cluster,
+        sender: cluster.servers[0].member,
+        reply_address: "server-0".to_owned(),
+        map_revision: cluster.servers[0].map.revision,
+        request: ManagerRequest::Admin { request_id: 1, body: serde_json::to_string(&request).unwrap() },
+    };
+    cluster.send_frame(format!("manager-{leader}"), encode_frame(FrameKind::ToManager, &message));
+    cluster.run_for(10);
+    (cluster, indexes)
+}
+
+#[test]
+fn manager_that_starts_during_its_removal_vouches_for_no_old_disk() {
+    let (mut cluster, [leader, ..]) = start_manager_removal();
+    let (start_time, disk) = (cluster.now, cluster.managers[leader].disk.clone());
+    cluster.wait_until(5_000, "the removal starts", |cluster| cluster.managers[leader].disk.0 != disk.0);
+    let start_ms = (cluster.now - start_time).as_millis() as u64;
+    let mut committed_count = 0;
+    for delay_ms in start_ms.saturating_sub(5)..start_ms + 30 {
+        let (mut cluster, [leader, removed, lagging, restored]) = start_manager_removal();
+        let old_disk = cluster.managers[restored].disk.clone();
+        cluster.run_for(delay_ms);
+        cluster.managers[lagging].is_isolated = true;
+        cluster.run_for(100);
+        let members: Vec<_> = cluster.get_configuration(PartitionId(0)).iter_members().collect();
+        let base_epoch =
+            cluster.send_proposal(cluster.find_server(members[0].store), PartitionId(0), &members);
+        cluster.run_for(100);
+        if cluster.servers.iter().all(|server| server.map.partitions[0].epoch == base_epoch) {
+            continue;
+        }
+        committed_count += 1;
+        cluster.managers[leader].manager = None;
+        cluster.managers[lagging].is_isolated = false;
+        cluster.start_manager(removed);
+        cluster.start_manager_with_disk(restored, old_disk);
+        cluster.run_for(3_000);
+        assert_eq!(cluster.find_leader(), None, "delay_ms is {delay_ms}");
+        cluster.start_manager(leader);
+        cluster.wait_until(5_000, "a leader is elected", |cluster| cluster.find_leader().is_some());
+        assert_eq!(cluster.get_configuration(PartitionId(0)).epoch, base_epoch + 1);
+    }
+    assert!(committed_count > 0, "no removal took effect");
 }
 
 #[test]

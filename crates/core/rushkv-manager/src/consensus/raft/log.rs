@@ -6,7 +6,7 @@ use rushkv_types::WallTime;
 use rushkv_types::frame::append_value;
 use serde::{Deserialize, Serialize};
 
-use crate::state::{ClusterState, Command, Effects, ManagerId, Members};
+use crate::state::{ClusterState, Command, Effects, LeavingManager, ManagerChange, ManagerId, Members};
 
 /// Identifies a Raft entry. The derived order, term first, ranks logs by their last entries.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -92,6 +92,8 @@ pub struct RaftLog {
     entries: Vec<Entry>,
     /// The members after the last entry, whether or not it is committed.
     members: Members,
+    /// The one of `members` whose removal is announced.
+    leaving_member: Option<ManagerId>,
     /// The lowest index that has changed since the last record. After the last entry, it stands for the hard state.
     unrecorded_index: Option<u64>,
     needs_image_record: bool,
@@ -105,6 +107,7 @@ impl RaftLog {
             entries: std::mem::take(&mut image.entries),
             image,
             members: Members::new(),
+            leaving_member: None,
             unrecorded_index: None,
             needs_image_record: false,
         };
@@ -135,6 +138,11 @@ impl RaftLog {
     /// Returns the members that count for elections and commits.
     pub fn get_members(&self) -> &Members {
         &self.members
+    }
+
+    /// Returns the member whose removal is announced, whether or not that is committed.
+    pub fn get_leaving_member(&self) -> Option<ManagerId> {
+        self.leaving_member
     }
 
     /// Returns the last entry.
@@ -260,13 +268,18 @@ impl RaftLog {
 
     fn update_members(&mut self) {
         let mut members = self.image.state.managers.clone();
+        let mut leaving_member = LeavingManager::find_id(&self.image.state.extensions);
         let entries = self.get_entries_after(self.image.applied.index).iter();
         for entry in entries.filter(|entry| entry.is_membership_change) {
             // An invalid entry stops the manager when it is applied.
             if let Ok(Some((_, Command::ChangeManagers(change)))) = entry.decode_command() {
                 change.apply_to(&mut members);
+                if let ManagerChange::AnnounceRemoval(id) = change {
+                    leaving_member = Some(id);
+                }
             }
         }
+        self.leaving_member = leaving_member.filter(|id| members.contains_key(id));
         self.members = members;
     }
 
