@@ -4,11 +4,12 @@
 //! to serve. `admin recover --accept-data-loss` may lose only the entries after the last one that it announces.
 
 use rushkv_manager::admin::{AdminReply, AdminRequest, PartitionRecovery};
-use rushkv_replication::SUPERSEDED_MARKER;
-use rushkv_types::PartitionId;
+use rushkv_replication::{DAMAGED_MARKER, RELEASED_MARKER, SUPERSEDED_MARKER};
+use rushkv_types::superseded::RecoveryPoints;
+use rushkv_types::{Configuration, Member, PartitionId};
 
 use crate::cluster::ClusterNode;
-use crate::driver::{SECOND, Time};
+use crate::driver::{Endpoint, SECOND, Time};
 use crate::oracles::CommittedEntry;
 use crate::phases::CONVERGENCE_DEADLINE;
 use crate::plan::{Outage, OutageKind, Plan, StopKind, Target};
@@ -74,12 +75,17 @@ impl Simulation {
         Ok(partitions.filter(|&partition| !injector.is_recoverable(&scope, partition)).collect())
     }
 
-    /// Lets each damaged store be emptied although it has superseded replicas, as its log advises.
+    /// Lets each damaged store be emptied although it has superseded replicas or a recovery point, as its log and the status
+    /// advise.
     fn discard_quarantined_replicas(&mut self) -> Result<(), Violation> {
         for machine in self.cluster.get_servers() {
             let disk = self.world.machines[machine].device.get_storage().disk;
+            let discard_data = || match self.is_kept_for_recovery_point(machine) {
+                true => disk.rename_file(DAMAGED_MARKER, RELEASED_MARKER),
+                false => disk.remove_file(SUPERSEDED_MARKER),
+            };
             if matches!(self.cluster.nodes[machine], Some(ClusterNode::Quarantine(_)))
-                && disk.remove_file(SUPERSEDED_MARKER).and_then(|()| disk.sync_directory()).is_ok()
+                && discard_data().and_then(|()| disk.sync_directory()).is_ok()
             {
                 let target = Target::Server(machine - self.cluster.get_servers().start);
                 let (injector, mut scope) = self.get_injector();
@@ -91,6 +97,20 @@ impl Simulation {
             }
         }
         Ok(())
+    }
+
+    /// Returns whether the store of `machine` has a recovery point, and every partition has two other verified members.
+    fn is_kept_for_recovery_point(&self, machine: Endpoint) -> bool {
+        let (map, store) = (&self.cluster.map, self.cluster.lineages[machine].store);
+        let find_points =
+            |configuration: &Configuration| configuration.extensions.get::<RecoveryPoints>().ok()?;
+        let mut points = map.partitions.iter().filter_map(find_points).flat_map(|points| points.0);
+        let is_other = |member: &Member| Some(member.store) != store && map.is_current(*member);
+        points.any(|point| Some(point.member.store) == store)
+            && map
+                .partitions
+                .iter()
+                .all(|configuration| configuration.iter_full_members().filter(is_other).count() >= 2)
     }
 
     /// Stops the servers with a damaged table for the duration of a recovery, as the refusal of `admin recover` advises.

@@ -9,7 +9,7 @@ use super::health::add_health;
 use super::managers::is_group_complete;
 use super::progress::PROGRESS_TIMEOUT;
 use super::space::{describe_exhausted_disks, has_full_disk, list_space_warnings};
-use super::superseded::{describe_superseded, list_superseded};
+use super::superseded::{describe_superseded, describe_uncompared_stores, list_superseded};
 use super::upgrade::add_versions;
 use super::{
     AdminReply, ClusterStatus, CopyStatus, ManagerStatus, PartitionStatus, PlannedMove, ServerStatus,
@@ -45,6 +45,7 @@ pub fn build_status(
     }
     let superseded = list_superseded(view);
     warnings.extend(describe_superseded(view));
+    warnings.extend(describe_uncompared_stores(view));
     warnings.extend(list_space_warnings(view));
     let initial_manager_count = state.initial_size.manager_count;
     if managers.len() < initial_manager_count as usize {

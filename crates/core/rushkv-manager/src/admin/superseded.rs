@@ -54,6 +54,20 @@ pub(super) fn describe_superseded(view: &ClusterView) -> Option<String> {
     })
 }
 
+/// Returns a warning if a damaged store is not emptied because a recovery has lacked it.
+pub(super) fn describe_uncompared_stores(view: &ClusterView) -> Option<String> {
+    let stores = (view.stores.iter())
+        .filter(|(store, store_view)| store_view.is_quarantined && view.state.has_recovery_point(**store));
+    let addresses = join_addresses(stores.map(|(store, _)| view.state.get_address(*store)));
+    (!addresses.is_empty()).then(|| {
+        format!(
+            "these servers have a damaged table, and may hold writes that a recovery has lacked, so they are not emptied: \
+             {addresses}. If you have restored disks or accepted a data loss, delete the file log/damaged (rename it to \
+             log/salvage if a table is missing or truncated) and restart. Otherwise empty the data directory"
+        )
+    })
+}
+
 /// Fails if `store` has a superseded replica that its removal would make unreachable. `accept_data_loss` overrides that
 /// for a stopped store.
 pub(super) fn check_removal(

@@ -108,6 +108,7 @@ impl ClusterState {
         let recovery = plan.recovery;
         let mut next = self.appoint_primary(&recovery);
         next.backups.iter_mut().for_each(|backup| backup.incarnation = 0);
+        self.add_recovery_points(&mut next, recovery.last_entry);
         next.recovery_epoch = next.epoch + 1;
         next.committed = EntryId::default();
         next.log_replicas = Vec::from_iter(plan.full_copy.map(|_| next.primary.store));
@@ -248,7 +249,7 @@ impl ClusterState {
             }
             self.assign_succession(&mut next);
         }
-        self.remove_recovery_points(&mut next);
+        Self::remove_recovery_points(&mut next);
         tracing::debug!(partition = partition.0, configuration = ?next, "{description}");
         self.events.record_event(description, Some(partition), effects);
         self.map.revision += 1;

@@ -70,8 +70,8 @@ impl ClusterState {
     }
 
     /// Returns whether the data of a store may be deleted: it belongs to this cluster, it neither works nor is a member,
-    /// and every partition has two full, verified members that work. A store may hold a replica of a partition that no longer
-    /// targets it.
+    /// no recovery has lacked it, and every partition has two full, verified members that work. A store may hold a replica of
+    /// a partition that no longer targets it.
     pub fn permits_release(&self, release: &Release) -> bool {
         let is_working =
             |member: &Member| self.map.is_current(*member) && release.working_members.contains(member);
@@ -81,6 +81,7 @@ impl ClusterState {
         };
         self.map.stores.get(&release.store).is_some_and(|record| !is_working(&record.member))
             && !self.map.partitions.iter().any(is_needed)
+            && !self.has_recovery_point(release.store)
     }
 
     /// The store counts as gone from here on, so that no delayed proposal can make it a member again.

@@ -60,9 +60,12 @@ impl ReplicaState {
     }
 
     fn is_entry_abandoned(&self, context: &Context, entry: EntryId) -> bool {
-        let points = self.get_configuration(context).extensions.get::<RecoveryPoints>();
+        let configuration = self.get_configuration(context);
+        let points = configuration.extensions.get::<RecoveryPoints>();
         let points = points.expect("the extension is validated with the map").unwrap_or_default().0;
-        points.iter().any(|point| point.member.store == context.member.store && point.abandons_entry(entry))
+        // After a forced recovery, the whole replica is obsolete.
+        let mut points = points.iter().filter(|point| point.epoch > configuration.recovery_epoch);
+        points.any(|point| point.member.store == context.member.store && point.abandons_entry(entry))
     }
 
     /// Precedes the end of this replica, and deletes its engine keys unless they become a superseded replica.

@@ -1,11 +1,12 @@
 //! Replicas whose partition has continued without their writes.
 
 use rushkv_manager::admin::{AdminReply, AdminRequest, ClusterStatus, SupersededStatus};
+use rushkv_replication::{DAMAGED_MARKER, mark_damage};
 use rushkv_resp::parse_reply;
 use rushkv_sim::driver::Endpoint;
 use rushkv_sim::plan::{FaultKind, Plan};
 use rushkv_types::ReplicaId;
-use rushkv_types::storage::{Scan, get_replica_range};
+use rushkv_types::storage::{Scan, StorageError, get_replica_range};
 use rushkv_types::superseded::{RecoveryPoints, SupersessionReason};
 
 use crate::harness::{MANAGERS, POWER_LOSS, Script, run_script};
@@ -120,6 +121,40 @@ fn write_that_two_old_disks_lose_is_kept_by_the_third_member() {
         assert!(fetch_status(&mut script).healthy);
         assert_eq!(script.count_probe("replication_replica_dropped") > 0, is_moved);
     }
+}
+
+#[test]
+fn third_member_keeps_the_lost_write_through_its_removal() {
+    for knows_commit in [false, true] {
+        let mut script = Script::start_cluster(1, |plan| plan.topology.server_count = 4);
+        let third = lose_write_to_two_old_disks(&mut script, knows_commit);
+        let server = script.simulation.world.machines[third].client_address.clone();
+        script.run_for(1_000);
+        let reply = script.execute_admin_request(&AdminRequest::Remove { server: server.clone() });
+        assert!(matches!(reply, AdminReply::Done { .. }), "{reply:?}");
+        script
+            .wait_until(|script| script.list_members().len() == 3 && !script.list_members().contains(&third));
+        script.execute_admin_request(&AdminRequest::Activate { server });
+        let replica = wait_for_superseded(&mut script, third);
+        assert_command(&export_commands(&mut script, third, &replica), "SET {s}:k acknowledged");
+    }
+}
+
+#[test]
+fn third_member_with_a_damaged_table_is_not_emptied_before_it_has_compared_its_log() {
+    let mut script = Script::start_cluster(1, |_| {});
+    let third = lose_write_to_two_old_disks(&mut script, true);
+    let error = StorageError::DamagedTable("a checksum differs".to_owned());
+    mark_damage(&script.simulation.world.machines[third].device, &error);
+    script.run_for(8_000);
+    assert_eq!(script.count_probe("replication_damaged_store_released"), 0);
+    let warnings = fetch_status(&mut script).warnings;
+    assert!(warnings.iter().any(|warning| warning.contains("are not emptied")), "{warnings:?}");
+    let disk = script.simulation.world.machines[third].device.get_storage().disk;
+    disk.remove_file(DAMAGED_MARKER).and_then(|()| disk.sync_directory()).unwrap();
+    script.inject_fault(&[third], POWER_LOSS, 100);
+    let replica = wait_for_superseded(&mut script, third);
+    assert_command(&export_commands(&mut script, third, &replica), "SET {s}:k acknowledged");
 }
 
 #[test]
