@@ -4,7 +4,7 @@
 //! phase follows at once, while replicas of the abandoned history are still being replaced.
 
 use rushkv_manager::admin::{AdminReply, AdminRequest};
-use rushkv_types::{Configuration, PartitionId};
+use rushkv_types::{Configuration, FeatureVersion, PartitionId, StoreId};
 
 use crate::driver::{MILLISECOND, SECOND, Time};
 use crate::plan::{LinkDirection, Outage, OutageKind, Plan, StopKind, Target};
@@ -15,6 +15,8 @@ use crate::simulation::Simulation;
 const RECOVERY_DEADLINE: Time = 10 * SECOND;
 /// Exceeds the timeout of every client.
 const DRAIN_DEADLINE: Time = 20 * SECOND;
+/// Exceeds the time after which the managers permit the removal of a stopped server.
+const ABSENCE_DELAY: Time = 5 * SECOND;
 const LOAD_DURATION: Time = 300 * MILLISECOND;
 
 impl Simulation {
@@ -72,11 +74,11 @@ impl Simulation {
         partitions: Vec<PartitionId>,
     ) -> Result<Result<AdminReply, String>, Violation> {
         let preview = AdminRequest::Recover { partitions: partitions.clone(), accept_data_loss: false };
+        let mut removed_servers = self.finalize_without_absent_servers()?;
         let mut result = self.execute_admin_request(&preview)?;
-        let mut removed_servers = Vec::new();
         if let Ok(AdminReply::Recovery { silent_servers, plan: None, .. }) = result.clone() {
-            removed_servers = silent_servers;
-            for server in removed_servers.iter().cloned() {
+            for server in silent_servers {
+                removed_servers.push(server.clone());
                 self.repeat_admin_request(&AdminRequest::Abandon { server })?;
             }
             result = self.execute_admin_request(&preview)?;
@@ -89,6 +91,27 @@ impl Simulation {
             self.repeat_admin_request(&AdminRequest::Activate { server })?;
         }
         Ok(result)
+    }
+
+    /// Finalizes the upgrade, which a forced recovery requires, and returns the servers that were removed for that.
+    fn finalize_without_absent_servers(&mut self) -> Result<Vec<String>, Violation> {
+        if self.cluster.map.get_feature_version() == FeatureVersion::LATEST {
+            return Ok(Vec::new());
+        }
+        self.run_until(self.world.now + ABSENCE_DELAY)?;
+        let is_absent = |store: &StoreId| {
+            self.cluster
+                .find_store(&self.world, *store)
+                .and_then(|machine| self.cluster.get_replicator(machine))
+                .is_none()
+        };
+        let servers: Vec<_> =
+            self.cluster.map.iter_current_stores().filter(is_absent).map(|store| store.to_string()).collect();
+        for server in servers.iter().cloned() {
+            self.repeat_admin_request(&AdminRequest::Abandon { server })?;
+        }
+        self.finish_upgrade()?;
+        Ok(servers)
     }
 
     /// Repeats `request` until the managers answer it.

@@ -9,10 +9,12 @@ use rushkv_types::{Duration, PartitionId, StoreState};
 use crate::clients::{Clients, MAX_TTL};
 use crate::driver::{MICROSECOND, MILLISECOND, SECOND, Time};
 use crate::faults::MAX_WALL_CLOCK_SKEW_MS;
-use crate::plan::{Plan, Topology};
+use crate::plan::{FaultKind, Plan, Topology};
 use crate::report::{Violation, ViolationKind};
 use crate::simulation::Simulation;
 
+/// The documented time for which a server keeps a wrong agreed time.
+const WRONG_TIME_DEADLINE: Time = 60 * SECOND;
 /// The time within which a recoverable partition must serve.
 const SERVICE_DEADLINE: Time = 10 * SECOND;
 /// The time within which a cluster without faults must become healthy. It covers readmission backoff.
@@ -73,6 +75,13 @@ impl Simulation {
         self.run_until(end_time)?;
         self.injector.end_fault_phase(&mut self.world);
         if !is_created {
+            // Managers that have not started yet show no need for a rebuild.
+            self.wait_until(self.world.now + SERVICE_DEADLINE, |simulation| {
+                simulation
+                    .cluster
+                    .get_managers()
+                    .any(|machine| simulation.cluster.get_manager(machine).is_some())
+            })?;
             self.rebuild_unverifiable_managers()?;
             self.create_cluster(plan, machine_count)?;
         }
@@ -101,7 +110,7 @@ impl Simulation {
         }
         self.wait_for_host_spread(&plan.topology)?;
         self.check_retention()?;
-        self.wait_for_agreed_time()?;
+        self.wait_for_agreed_time(plan)?;
         self.read_all_keys()?;
         self.check_client_history(plan)
     }
@@ -230,8 +239,14 @@ impl Simulation {
 
     /// Waits while a server keeps an agreed time that is far from its own, by now correct, clock. It gets one if most clocks
     /// that it hears at its start are wrong within one second, and then refuses the keys in between for a minute.
-    fn wait_for_agreed_time(&mut self) -> Result<(), Violation> {
-        let is_corrected = self.wait_until(self.world.now + CONVERGENCE_DEADLINE, |simulation| {
+    fn wait_for_agreed_time(&mut self, plan: &Plan) -> Result<(), Violation> {
+        let has_wrong_clock = plan.faults.iter().any(|fault| {
+            matches!(fault.kind, FaultKind::ShiftWallClockMs(shift_ms) if shift_ms.unsigned_abs() >= SERVICE_DEADLINE / MILLISECOND)
+        });
+        if !has_wrong_clock {
+            return Ok(());
+        }
+        let is_corrected = self.wait_until(self.world.now + WRONG_TIME_DEADLINE, |simulation| {
             let cluster = &simulation.cluster;
             cluster.get_servers().filter_map(|machine| cluster.get_replicator(machine)).all(|replicator| {
                 let (clock, now) = (replicator.get_wall_clock(), rushkv_types::Instant::ZERO);

@@ -62,6 +62,13 @@ pub(super) fn confirm_recovery(
             ));
         }
     }
+    if view.state.get_feature_version() < view.version_reports.target {
+        return Err(
+            "before the upgrade is finalized, servers cannot keep the writes that a recovery abandons; run \
+            `rushkv admin upgrade finalize` first, or roll the managers back"
+                .to_owned(),
+        );
+    }
     if compute_plan_id(view, &plans) != plan_id {
         return Err(format!(
             "the recovery differs from plan {plan_id}, and nothing was changed; run `rushkv admin recover` again, \

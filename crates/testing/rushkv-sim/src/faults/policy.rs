@@ -40,6 +40,11 @@ impl Injector {
         self.machines[machine].unrepaired_loss = Some(loss);
     }
 
+    /// Returns whether `machine` has been given an old disk on which the cluster still depends.
+    pub(super) fn has_old_disk(&self, machine: Endpoint) -> bool {
+        self.machines[machine].unrepaired_loss.is_some_and(|loss| loss.kind == DataLoss::OldDisk)
+    }
+
     /// Forgets the losses that the cluster no longer depends on.
     fn forget_repaired_losses(&mut self, scope: &Scope<'_>) {
         let (world, cluster) = (&*scope.world, &*scope.cluster);

@@ -15,10 +15,12 @@ impl Injector {
         })
     }
 
-    /// Returns whether `store` is available and knows its cluster. A disk from before it joined counts as an empty one.
+    /// Returns whether `store` is available and knows its cluster. An injected disk from before it joined counts as an empty one.
     fn can_answer_managers(&self, scope: &Scope<'_>, store: StoreId) -> bool {
         let machine = scope.cluster.find_store(scope.world, store);
-        let replicator = machine.and_then(|machine| scope.cluster.get_replicator(machine));
+        let replicator = machine
+            .filter(|&machine| self.has_old_disk(machine))
+            .and_then(|machine| scope.cluster.get_replicator(machine));
         self.is_store_available(scope, store) && replicator.is_none_or(|run| run.get_cluster().is_some())
     }
 

@@ -118,6 +118,34 @@ fn rebuild_of_the_managers_keeps_the_version() {
 }
 
 #[test]
+fn forced_recovery_is_refused_until_the_finalization() {
+    let mut script = Script::start_cluster(1, start_at_version_zero);
+    let servers = script.get_members();
+    script.simulation.ignore_replicas();
+    script.inject_fault(&servers, POWER_LOSS, 50);
+    for &machine in &servers[1..] {
+        script.simulation.world.machines[machine].device = Default::default();
+    }
+    script.run_for(8_000);
+    let preview = AdminRequest::Recover { partitions: Vec::new(), accept_data_loss: false };
+    let AdminReply::Recovery { plan: Some(plan), .. } = script.execute_admin_request(&preview) else {
+        panic!("expected a plan");
+    };
+    let confirmation = AdminRequest::ConfirmRecovery { partitions: Vec::new(), plan };
+    let reply = format!("{:?}", script.execute_admin_request(&confirmation));
+    assert!(reply.contains("admin upgrade finalize"), "{reply}");
+}
+
+#[test]
+fn forced_recovery_succeeds_after_a_finalization_without_the_absent_members() {
+    let mut script =
+        Script::start_cluster(1, |plan| (plan.has_upgrade, plan.topology.server_count) = (true, 3));
+    script.execute_command("SET {s}:k 1");
+    script.accept_data_loss();
+    assert_versions(&script, V1, V1);
+}
+
+#[test]
 fn rebuild_without_any_map_names_the_previous_release() {
     let mut script = Script::start_cluster(1, start_at_version_zero);
     let servers = script.get_members();
