@@ -152,7 +152,12 @@ pub async fn serve_connection(
     // This records the loss of an open watch, which must precede the reconnect that the close causes.
     drop(connection.session);
     result?;
+    let awaits_delivery = connection.is_stopping && !connection.socket.is_output_delivered()?;
     connection.socket.shut_down_output().await?;
+    // Only the exit waits for the acknowledgment. A busy client sends that with its next request, which would get no reply.
+    if awaits_delivery {
+        connection.socket.confirm_delivery(true).await?;
+    }
     drop(connection.stop_listener);
     connection.socket.discard_input().await
 }
@@ -230,7 +235,7 @@ impl<Stream: AsyncRead + AsyncWrite + Unpin> Connection<Stream> {
             return Ok(has_input_ended && session.requests.is_empty() && socket.output.get_byte_count() == 0);
         }
         let work = UnfinishedWork {
-            has_replies: !session.requests.is_empty() || !socket.is_output_delivered()?,
+            has_replies: !session.requests.is_empty() || socket.output.get_byte_count() > 0,
             has_input: !socket.input.get_bytes().is_empty() || socket.tcp_state.count_unread_bytes()? > 0,
             has_input_ended,
         };
@@ -404,7 +409,7 @@ impl<Stream: AsyncRead + AsyncWrite + Unpin> Connection<Stream> {
             (phase.get(), input_state.get()),
             (BlockingPhase::Waiting, InputState::Unknown) | (_, InputState::Unreadable)
         ) {
-            timeout(RESET_TIMEOUT, self.socket.confirm_delivery()).await.unwrap_or(Ok(()))?;
+            timeout(RESET_TIMEOUT, self.socket.confirm_delivery(false)).await.unwrap_or(Ok(()))?;
         }
         Ok(())
     }

@@ -175,12 +175,19 @@ impl<Stream: AsyncRead + AsyncWrite + Unpin> Socket<Stream> {
     }
 
     /// Sends the output, and waits until the client's kernel has acknowledged it. Fails if the client has closed its socket.
-    pub async fn confirm_delivery(&mut self) -> io::Result<()> {
+    /// If `discards_input`, a client that sends before it reads makes progress too.
+    pub async fn confirm_delivery(&mut self, discards_input: bool) -> io::Result<()> {
         let mut interval = Duration::from_millis(1);
         loop {
             _ = std::future::poll_fn(|context| Poll::Ready(self.poll_output(context))).await?;
             if self.is_output_delivered()? {
                 return Ok(());
+            }
+            while discards_input
+                && !self.input.is_closed
+                && std::future::poll_fn(|context| Poll::Ready(self.poll_input(context))).await?.is_ready()
+            {
+                self.input = Input { is_closed: self.input.is_closed, ..Input::default() };
             }
             tokio::time::sleep(interval).await;
             interval = MAX_ACKNOWLEDGEMENT_POLL_INTERVAL.min(2 * interval);

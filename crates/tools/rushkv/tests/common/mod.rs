@@ -3,6 +3,7 @@
 #![allow(dead_code, unused_imports, reason = "each test binary uses a part of the harness")]
 
 mod keys;
+pub mod late_reader;
 mod plain_client;
 
 use std::ops::{Deref, DerefMut};

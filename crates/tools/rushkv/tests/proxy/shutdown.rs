@@ -6,6 +6,7 @@ use std::sync::{Condvar, Mutex};
 
 use anyhow::ensure;
 
+use crate::common::late_reader::spawn_late_reader;
 use crate::common::{TIMEOUT, TestCluster, wait_until};
 use crate::mock_server::start_mock_cluster;
 use crate::support::Proxy;
@@ -65,4 +66,14 @@ fn stopping_proxy_refuses_the_rest_of_a_pipeline_and_answers_all_of_it() {
     assert_eq!(replies, ["-TIMEDOUT the proxy is stopping; the command was not applied"; 1_000]);
     assert!(proxy.wait_for_exit().success());
     other_proxy.connect().assert_replies(&[("GET counter", "1")]);
+}
+
+/// A busy client acknowledges a reply with its next request. If the close waited for that, the request would always fail.
+#[test]
+fn stopping_proxy_closes_before_the_acknowledgment_of_a_reply_and_exits_after_it() {
+    let (mut proxy, _calls) = start_mock_cluster(|_| None);
+    let reader = spawn_late_reader(&proxy.address);
+    begin_stop(&proxy);
+    assert!(proxy.wait_for_exit().success());
+    reader.join().unwrap();
 }
