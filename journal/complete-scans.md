@@ -37,6 +37,8 @@ The first version had two gaps, both during the first change of primary of a clu
 Or its map came from a server that leads nothing, and no listed server had heard of the change. Scans of the whole cluster close both for `SCAN` and `KEYS`, and need no cursors for shares and no restart.
 The manager's confirmation closes the second for `DBSIZE`. No server can detect a program that removes a server from its list in the middle of its own sum.
 
+So the exception for a new cluster was removed later. It also let a program pass its tests and fail after the first restart in production. `DBSIZE` now needs `CLUSTER NODES` on its connection, and counts exactly the slots of that reply.
+
 ## Cost
 
 The first version, measured with redis-py, 50,000 keys, `COUNT 1000` and four servers, at a load average of about 30. Ranges cover three runs; single figures one.

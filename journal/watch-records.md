@@ -73,3 +73,17 @@ The median latency of one client in µs, measured in three alternating runs at a
 
 The simulator's stock clients now reconnect before a quarter of their watched transactions. That first failed 11 of 203 seeds, all with transactions that write nothing. Those lose no update, backups may
 answer them, and refusing them would fail pipelines of reads, so they stay unchecked and the clients do not send them. The swarm catches the two planted bugs within 29 and 21 seeds.
+
+## Transactions without writes
+
+They were later checked too, because `WATCH`, some reads and an `EXEC` without writes is the usual way to validate a snapshot.
+
+| Case | Rule | Rejected, by reasoning |
+|---|---|---|
+| It has keys | The check of a write. Only the primary answers it | A check at backups: they lack the records that are only in memory, and one that the manager confirms may lack the latest entries |
+| Its user is read-only | That user's watches are logged too, within its 16 MiB | |
+| The proxy's retry of a refused read | The age in the annotation identifies the transaction, so it is refused again | An envelope, which would log every read transaction |
+| It has no keys | The connection's first one asks all partitions; later ones ask those of the server | Refusing it always breaks the empty batches of ioredis. Refusing it with a watch breaks redis-py's `transaction()`. A second record in a partition per user costs each `WATCH` a commit at one hot spot |
+
+Separate marks for a session's read and write transactions were rejected: through the proxy, a pipeline with both would be refused at its read for ten minutes, since the write behind it never runs.
+The costs: read transactions are no longer hedged or spread, and a first transaction without keys needs every partition.

@@ -39,7 +39,7 @@ impl<'a> Keyspace<'a> {
 
     /// Returns the number of calls of `command`, if it calls all partitions at once.
     pub fn count_parallel_calls(&self, command: Command<'_>) -> Option<usize> {
-        matches!(command.spec.name, "dbsize" | "rkv.dbsize" | "flushall" | "flushdb")
+        matches!(command.spec.name, "dbsize" | "rkv.dbsize" | "flushall" | "flushdb" | "exec")
             .then_some(self.partition_count as usize)
     }
 
@@ -71,7 +71,8 @@ impl<'a> Keyspace<'a> {
 
     /// Returns the number of keys in all partitions.
     pub async fn count_keys(&self) -> CommandResult<i64> {
-        let replies = self.call_all_partitions(b"DBSIZE").await.into_iter().collect::<Result<Vec<_>, _>>()?;
+        let replies =
+            self.call_all_partitions(&[b"DBSIZE"]).await.into_iter().collect::<Result<Vec<_>, _>>()?;
         Ok(replies.iter().filter_map(Reply::as_integer).fold(0, i64::saturating_add))
     }
 
@@ -103,9 +104,13 @@ impl<'a> Keyspace<'a> {
         fetch_reply(self.client, Request { slot, is_write, commands: &commands, ..Request::default() })
     }
 
-    async fn call_all_partitions(&self, name: &[u8]) -> Vec<CommandResult<Reply<'static>>> {
+    /// Returns the result of `RKV.PARTITION N arguments` for each partition.
+    pub(crate) async fn call_all_partitions(
+        &self,
+        arguments: &[&[u8]],
+    ) -> Vec<CommandResult<Reply<'static>>> {
         let calls: Vec<_> = PartitionId::iter_all(self.partition_count)
-            .map(|partition| self.call_partition(partition, &[name]))
+            .map(|partition| self.call_partition(partition, arguments))
             .collect();
         let mut results = Vec::new();
         for call in calls {
@@ -116,7 +121,7 @@ impl<'a> Keyspace<'a> {
 
     async fn flush_partitions(&self) -> CommandResult {
         let errors: Vec<_> =
-            self.call_all_partitions(b"FLUSHALL").await.into_iter().filter_map(Result::err).collect();
+            self.call_all_partitions(&[b"FLUSHALL"]).await.into_iter().filter_map(Result::err).collect();
         let (failed_count, partition_count) = (errors.len(), self.partition_count);
         match errors.into_iter().next() {
             None => Ok(()),

@@ -75,6 +75,10 @@ impl SplitRequest {
         !self.watches.is_empty()
     }
 
+    pub fn has_keys(&self) -> bool {
+        !self.groups.is_empty()
+    }
+
     /// Returns whether the request cannot be part of a batch, because it has watches, or needs a server but has no slot.
     pub fn is_exclusive(&self) -> bool {
         !self.watches.is_empty() || (self.has_time && self.groups.is_empty())
@@ -192,12 +196,10 @@ impl SplitRequest {
         Ok(())
     }
 
-    /// Names the session of a write transaction. One that spans slots cannot have had a watch. No command may be added afterwards.
+    /// Names the session of a transaction. One that spans slots cannot have had a watch. No command may be added afterwards.
     pub fn add_annotation(&mut self, annotation: SessionAnnotation) {
         let group_count = self.groups.len();
-        if let Some(group) =
-            self.groups.values_mut().next().filter(|group| group.is_write && group_count == 1)
-        {
+        if let Some(group) = self.groups.values_mut().next().filter(|_| group_count == 1) {
             let mut command = Vec::new();
             annotation.encode_command(&mut command);
             group.commands.splice(..0, command);
@@ -224,10 +226,12 @@ impl SplitRequest {
         (self.groups.iter().map(create_part).collect(), self.into_merge_plan(is_transaction, protocol))
     }
 
-    /// Runs a transaction for which [`Self::is_exclusive`] holds, and returns its reply.
+    /// Runs a transaction that has no keys or for which [`Self::is_exclusive`] holds, and returns its reply.
     pub async fn execute_exclusive(mut self, client: &Client, protocol: Protocol) -> Vec<u8> {
         self.append_time();
-        let (&slot, group) = self.groups.first_key_value().expect("a watch or TIME has a group");
+        let Some((&slot, group)) = self.groups.first_key_value() else {
+            return self.into_merge_plan(true, protocol).merge_results(PartResults::default());
+        };
         let call = client.submit_request(Request {
             fails_in_stall: true,
             slot,

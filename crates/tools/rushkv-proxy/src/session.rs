@@ -219,13 +219,21 @@ impl Session {
         }
         match command.spec.name {
             "reset" => true,
-            "exec" => self.is_queueing && !self.is_aborted && self.transaction.is_exclusive(),
+            "exec" => {
+                self.is_queueing
+                    && !self.is_aborted
+                    && (self.transaction.is_exclusive() || self.needs_watch_check())
+            }
             "auth" | "hello" => !self.is_queueing,
             "watch" | "scan" | "keys" | "randomkey" | "dbsize" | "rkv.dbsize" | "flushall" | "flushdb" => {
                 !self.is_queueing && self.is_authenticated()
             }
             _ => false,
         }
+    }
+
+    fn needs_watch_check(&self) -> bool {
+        !self.transaction.has_keys() && !self.watches.has_checked_partitions
     }
 
     /// Adds a command to the pipeline, or writes its reply.
@@ -353,12 +361,7 @@ impl Session {
             ("hello", _) => self.execute_hello(command.arguments).await?,
             (name, None) => unreachable!("'{name}' is exclusive only after authentication"),
             ("watch", Some(client)) => self.watch_keys(&client, command).await?,
-            ("exec", Some(client)) => {
-                self.is_queueing = false;
-                let mut transaction = std::mem::take(&mut self.transaction);
-                transaction.add_annotation(self.watches.create_annotation());
-                self.reply = transaction.execute_exclusive(&client, self.protocol).await;
-            }
+            ("exec", Some(client)) => self.execute_transaction(&client, command).await?,
             (_, Some(client)) if command.get_blocking_condition().is_some() => {
                 let mut blocked = BlockedCommand {
                     client: &client,
@@ -394,6 +397,23 @@ impl Session {
                 }
             }
         }
+        Ok(())
+    }
+
+    async fn execute_transaction(&mut self, client: &Client, command: Command<'_>) -> CommandResult {
+        let needs_watch_check = self.needs_watch_check();
+        self.is_queueing = false;
+        let mut transaction = std::mem::take(&mut self.transaction);
+        if needs_watch_check {
+            let keyspace = Keyspace::open(client).await?;
+            let call_count = keyspace.count_parallel_calls(command).expect("EXEC calls all partitions");
+            self.backends
+                .fan_out_limiter
+                .run_command(call_count, self.watches.check_partitions(&keyspace))
+                .await?;
+        }
+        transaction.add_annotation(self.watches.create_annotation());
+        self.reply = transaction.execute_exclusive(client, self.protocol).await;
         Ok(())
     }
 

@@ -6,11 +6,14 @@
 use std::time::Instant;
 
 use rushkv_client::{Client, Request};
-use rushkv_commands::{SessionAction, SessionAnnotation, WATCH_CHUNK_KEY_COUNT, encode_version_reads};
+use rushkv_commands::{
+    LOST_WATCH_ERROR, SessionAction, SessionAnnotation, WATCH_CHUNK_KEY_COUNT, encode_version_reads,
+};
 use rushkv_resp::Reply;
 use rushkv_runtime::generate_random_bytes;
 use rushkv_types::{Slot, Version, compute_slot};
 
+use crate::keyspace::Keyspace;
 use crate::{CommandResult, UNEXPECTED_REPLY, fetch_reply};
 
 /// A watch that the servers have recorded.
@@ -27,12 +30,20 @@ pub struct WatchSession {
     connected_at: Instant,
     watch_number: u64,
     open_watch: Option<Box<OpenWatch>>,
+    /// Whether all partitions have checked a transaction without keys. Only the first can continue the watch of another connection.
+    pub has_checked_partitions: bool,
 }
 
 impl Default for WatchSession {
     fn default() -> Self {
         let id = u64::from_le_bytes(generate_random_bytes());
-        Self { id, connected_at: Instant::now(), watch_number: 0, open_watch: None }
+        Self {
+            id,
+            connected_at: Instant::now(),
+            watch_number: 0,
+            open_watch: None,
+            has_checked_partitions: false,
+        }
     }
 }
 
@@ -47,9 +58,26 @@ impl WatchSession {
         self.open_watch.is_some()
     }
 
-    /// Returns the annotation for a write transaction.
+    /// Returns the annotation for a transaction.
     pub fn create_annotation(&self) -> SessionAnnotation {
         SessionAnnotation { session_id: self.id, action: SessionAction::Execute(self.connected_at.elapsed()) }
+    }
+
+    /// Fails if a transaction without keys may have lost a watch in any partition.
+    pub async fn check_partitions(&mut self, keyspace: &Keyspace<'_>) -> CommandResult {
+        let (id, age_us) =
+            ((self.id as i64).to_string(), self.connected_at.elapsed().as_micros().to_string());
+        let mut has_lost_watch = false;
+        for result in keyspace.call_all_partitions(&[b"LOSTWATCHES", id.as_bytes(), age_us.as_bytes()]).await
+        {
+            match result {
+                // A server of 0.3.0 has no records.
+                Err(error) if error.as_bytes().starts_with(b"ERR unknown command") => {}
+                result => has_lost_watch |= result?.as_integer() != Some(0),
+            }
+        }
+        self.has_checked_partitions = true;
+        if has_lost_watch { Err(LOST_WATCH_ERROR.into()) } else { Ok(()) }
     }
 
     /// Starts the watches of a new transaction, of which the first is for `key`.

@@ -53,17 +53,24 @@ enum Message<'a> {
         request_id: u64,
         reply_address: &'a str,
         partition: PartitionId,
-        operation: PartitionOperation,
+        #[serde(borrow)]
+        operation: PartitionOperation<'a>,
     },
 }
 
 /// An operation on all keys of a partition.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) enum PartitionOperation {
+pub(crate) enum PartitionOperation<'a> {
     Count,
     /// The request id and `expires_at` form its envelope.
     Flush {
         expires_at: WallTime,
+    },
+    /// See [`Server::submit_watch_check`].
+    CheckWatches {
+        user: &'a str,
+        session_id: u64,
+        age: Duration,
     },
 }
 
@@ -177,7 +184,7 @@ impl Server {
         host: &mut dyn Host,
         connection: ConnectionId,
         partition: PartitionId,
-        operation: PartitionOperation,
+        operation: PartitionOperation<'_>,
         timeout: Duration,
     ) {
         let (cluster, request_id) = (self.replicator.get_cluster(), self.forwarded_scans.draw_request_id());
@@ -185,7 +192,7 @@ impl Server {
         let message = Message::Operation { cluster, request_id, reply_address, partition, operation };
         let frame = encode_frame(FrameKind::KeyScan, &message);
         let reply_kind = match operation {
-            PartitionOperation::Count => ReplyKind::Count,
+            PartitionOperation::Count | PartitionOperation::CheckWatches { .. } => ReplyKind::Count,
             PartitionOperation::Flush { .. } => ReplyKind::Status,
         };
         let (timeout_at, sent_at) = (self.now + timeout, self.now);
@@ -291,6 +298,9 @@ impl Server {
                 };
                 let submission = match operation {
                     PartitionOperation::Count => Submission::new(origin, Operation::CountKeys, &[], &[]),
+                    PartitionOperation::CheckWatches { user, session_id, age } => {
+                        return self.submit_watch_check(host, origin, partition, (user, session_id, age));
+                    }
                     PartitionOperation::Flush { expires_at } => Submission {
                         envelope: Some(Envelope {
                             client_id: request_id,

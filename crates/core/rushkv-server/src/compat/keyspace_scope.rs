@@ -1,23 +1,23 @@
 //! Decides when `DBSIZE` may cover only the partitions that this server leads, its *share*.
 //!
 //! A stock client sends it to each server of a slot map of any age, at any pace, and possibly on new connections. The
-//! shares add up to the cluster only if all of them follow one assignment of primaries, the one in that slot map. A server can know
-//! that in two cases: no other assignment has ever existed, or the connection has itself requested the current one, with
-//! `CLUSTER NODES`. `CLUSTER SLOTS` proves nothing, because libraries send it on shared connections, also between two servers of a count.
-//! In both cases the manager must confirm the local map, because the client may have a newer one from another server.
+//! shares add up to the cluster only if all of them follow one assignment of primaries, and no server knows the one that the client has.
+//! So a server counts its share only for a connection to which it has itself listed that share, with `CLUSTER NODES`, as `valkey-cli --cluster`
+//! requests. `CLUSTER SLOTS` proves nothing, because libraries send it on shared connections, also between two servers of a count.
+//! The manager must confirm the local map, because the client may have a newer one from another server.
 //!
 //! Otherwise `DBSIZE` fails. `SCAN`, `KEYS` and flushes always cover the whole cluster. See `journal/complete-scans.md`.
 
 use rushkv_replication::Arrival;
 use rushkv_types::driver::Host;
-use rushkv_types::{ClusterMap, Epoch, PartitionId, Version};
+use rushkv_types::{ClusterMap, PartitionId, Version};
 
 use crate::Server;
 use crate::executor::request::Origin;
 use crate::frontend::local::Invocation;
 
-pub(crate) const COUNT_REFUSAL: &str = "ERR a primary has changed since the creation of the cluster, so a sum of DBSIZE over the servers \
-    could be wrong; use RKV.DBSIZE for the whole cluster, INFO keyspace for this server, or the proxy";
+pub(crate) const COUNT_REFUSAL: &str = "ERR a sum of DBSIZE over the servers would be wrong after a change of primary; \
+    use RKV.DBSIZE for the whole cluster, INFO keyspace for this server, or the proxy";
 
 /// Identifies an assignment of primaries to partitions. It is the sum of their epochs, so each change increases it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -29,16 +29,13 @@ impl Assignment {
     }
 }
 
-/// Returns whether no partition of `map` has ever changed its primary.
-fn is_first_assignment(map: &ClusterMap) -> bool {
-    map.partitions.iter().all(|configuration| configuration.primary_epoch == Epoch::FIRST)
-}
-
 /// The partitions that a command covers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Scope {
     /// Those that this server leads. A count is valid only if the assignment is still this one at the end.
     Share(Assignment),
+    /// Those that this server leads and that may have records of watches.
+    Watched,
     Cluster,
 }
 
@@ -56,8 +53,7 @@ impl Server {
     /// Returns the share that `DBSIZE` may cover if the manager confirms the map, or `None` if it could be the wrong one for the caller.
     pub(crate) fn find_countable_share(&mut self, call: &mut Invocation<'_>) -> Option<Scope> {
         let assignment = self.compute_assignment();
-        let is_listed = self.get_caller(call).listed_assignment == Some(assignment);
-        (is_listed || is_first_assignment(self.replicator.get_map())).then_some(Scope::Share(assignment))
+        (self.get_caller(call).listed_assignment == Some(assignment)).then_some(Scope::Share(assignment))
     }
 
     /// Sends `OK` to the task of `origin` once the manager has confirmed the map, or an error after the hold timeout.
@@ -97,11 +93,14 @@ impl Server {
     ) -> impl Iterator<Item = PartitionId> {
         let partitions =
             (first_partition.0..self.replicator.get_map().get_partition_count()).map(PartitionId);
-        partitions.filter(move |&partition| scope == Scope::Cluster || self.is_map_primary(partition))
+        partitions.filter(move |&partition| match scope {
+            Scope::Watched => self.lost_watches.may_have_records(partition),
+            _ => scope == Scope::Cluster || self.is_map_primary(partition),
+        })
     }
 
     /// Returns whether a result that has been collected for `scope` is complete.
     pub(crate) fn is_scope_valid(&self, scope: Scope) -> bool {
-        scope == Scope::Cluster || scope == Scope::Share(self.compute_assignment())
+        !matches!(scope, Scope::Share(assignment) if assignment != self.compute_assignment())
     }
 }

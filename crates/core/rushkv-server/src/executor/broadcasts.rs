@@ -1,8 +1,8 @@
-//! Counts and flushes: the same operation on many partitions, one batch after another.
+//! Counts, flushes and checks for lost watches: the same operation on many partitions, one batch after another.
 //!
 //! Each batch has its own timeout, so the number of partitions does not decide whether a command times out.
 
-use rushkv_commands::SYNTAX_ERROR;
+use rushkv_commands::{LOST_WATCH_ERROR, SYNTAX_ERROR};
 use rushkv_resp::Reply;
 use rushkv_types::driver::Host;
 use rushkv_types::{FeatureVersion, PartitionId, Version, WallTime};
@@ -23,9 +23,11 @@ enum BroadcastKind {
     /// A count that precedes a flush at feature version 0. Servers of 0.3.0 execute neither, so the flush fails without any effect.
     FlushProbe,
     Flush,
+    /// Precedes a transaction without keys. It counts the partitions in which the connection may have lost a watch.
+    WatchCheck,
 }
 
-/// A count or a flush in progress.
+/// A broadcast in progress.
 pub(crate) struct Broadcast {
     kind: BroadcastKind,
     scope: Scope,
@@ -36,13 +38,15 @@ pub(crate) struct Broadcast {
     /// The reply timeout of the command, and that of the current batch.
     late_at: WallTime,
     batch_expires_at: WallTime,
-    key_count: u64,
+    reply_sum: u64,
     error: Option<String>,
+    /// The commands of the transaction that follows a [`BroadcastKind::WatchCheck`].
+    frames: Vec<u8>,
 }
 
 impl Broadcast {
     pub(crate) fn get_memory_bytes(&self) -> usize {
-        self.remaining_count * FORWARDED_REQUEST_BYTES
+        self.remaining_count * FORWARDED_REQUEST_BYTES + self.frames.len()
     }
 }
 
@@ -52,11 +56,11 @@ pub(crate) fn run_dbsize(server: &mut Server, call: &mut Invocation<'_>) -> Comm
         return Err("ERR a replica port stands for several primaries; use RKV.DBSIZE".into());
     }
     let scope = server.find_countable_share(call).ok_or(COUNT_REFUSAL)?;
-    begin_broadcast(server, call, BroadcastKind::Count, scope)
+    begin_broadcast(server, call, BroadcastKind::Count, scope, Vec::new())
 }
 
 pub(crate) fn run_cluster_dbsize(server: &mut Server, call: &mut Invocation<'_>) -> CommandResult {
-    begin_broadcast(server, call, BroadcastKind::Count, Scope::Cluster)
+    begin_broadcast(server, call, BroadcastKind::Count, Scope::Cluster, Vec::new())
 }
 
 pub(crate) fn run_flush(server: &mut Server, call: &mut Invocation<'_>) -> CommandResult {
@@ -73,7 +77,20 @@ pub(crate) fn run_flush(server: &mut Server, call: &mut Invocation<'_>) -> Comma
         true => BroadcastKind::Flush,
         false => BroadcastKind::FlushProbe,
     };
-    begin_broadcast(server, call, kind, Scope::Cluster)
+    begin_broadcast(server, call, kind, Scope::Cluster, Vec::new())
+}
+
+/// Executes the transaction in `frames`, which has neither keys nor watches, unless it may have lost a watch. Servers of 0.3.0 would drop the
+/// check, so at feature version 0 it covers only this server.
+pub(crate) fn run_keyless_transaction(
+    server: &mut Server,
+    call: &mut Invocation<'_>,
+    frames: Vec<u8>,
+) -> CommandResult {
+    let covers_cluster = !server.get_caller(call).has_checked_watches
+        && server.replicator.get_feature_version() >= FeatureVersion::V1;
+    let scope = if covers_cluster { Scope::Cluster } else { Scope::Watched };
+    begin_broadcast(server, call, BroadcastKind::WatchCheck, scope, frames)
 }
 
 fn begin_broadcast(
@@ -81,6 +98,7 @@ fn begin_broadcast(
     call: &mut Invocation<'_>,
     kind: BroadcastKind,
     scope: Scope,
+    frames: Vec<u8>,
 ) -> CommandResult {
     server.get_partition_count()?;
     let late_at = server.compute_batch_expiry();
@@ -91,8 +109,9 @@ fn begin_broadcast(
         remaining_count: 0,
         late_at,
         batch_expires_at: late_at,
-        key_count: 0,
+        reply_sum: 0,
         error: None,
+        frames,
     };
     let origin = server.defer_reply(Origin::new_ordered(call.connection));
     server.start_batch(call.host, origin, broadcast);
@@ -114,9 +133,21 @@ impl Server {
         // The extra reply below ends the batch also when there is no partition.
         broadcast.remaining_count = partitions.len() + 1;
         let task_origin = self.store_task(origin, TaskKind::Broadcast(broadcast));
+        let connection = self.clients.get_connection(origin.connection).expect("the task has a connection");
+        let (user, age) = (
+            self.get_user_name(connection.identity).to_owned(),
+            self.now - connection.description.connected_at,
+        );
         // A flush must end before its library repeats it, because the application then writes again.
         let (operation, timeout) = match kind {
             BroadcastKind::Count => (PartitionOperation::Count, self.settings.hold_timeout),
+            BroadcastKind::WatchCheck => {
+                let session_id = self.lost_watches.get_session_id(origin.connection);
+                (
+                    PartitionOperation::CheckWatches { user: &user, session_id, age },
+                    self.settings.reply_timeout,
+                )
+            }
             BroadcastKind::FlushProbe => (PartitionOperation::Count, self.settings.reply_timeout),
             BroadcastKind::Flush => (PartitionOperation::Flush { expires_at }, self.settings.reply_timeout),
         };
@@ -125,7 +156,7 @@ impl Server {
         }
         match scope {
             Scope::Share(_) => self.request_map_confirmation(task_origin),
-            Scope::Cluster => self.send_reply(host, task_origin, Version::NONE, b"+OK\r\n"),
+            Scope::Watched | Scope::Cluster => self.send_reply(host, task_origin, Version::NONE, b"+OK\r\n"),
         }
     }
 
@@ -138,7 +169,7 @@ impl Server {
         reply: &Reply<'_>,
     ) {
         broadcast.remaining_count -= 1;
-        broadcast.key_count += reply.as_integer().unwrap_or(0) as u64;
+        broadcast.reply_sum += reply.as_integer().unwrap_or(0) as u64;
         if let Some(message) = reply.as_error() {
             broadcast.error.get_or_insert_with(|| String::from_utf8_lossy(message).into_owned());
         }
@@ -165,14 +196,27 @@ impl Server {
             (broadcast.kind, broadcast.next_partition) = (BroadcastKind::Flush, PartitionId::FIRST);
             is_complete = false;
         }
-        if !is_complete && kind != BroadcastKind::Count && self.is_flush_abandoned(origin, &broadcast) {
+        let is_flush = matches!(kind, BroadcastKind::FlushProbe | BroadcastKind::Flush);
+        if !is_complete && is_flush && self.is_flush_abandoned(origin, &broadcast) {
             broadcast.error.get_or_insert_with(|| "the flush has exceeded --reply-timeout".to_owned());
         }
         let error = match (kind, broadcast.error.take()) {
             (_, None) if !is_complete => return self.start_batch(host, origin, broadcast),
             (BroadcastKind::Count, None) => {
-                let reply = format!(":{}\r\n", broadcast.key_count);
+                let reply = format!(":{}\r\n", broadcast.reply_sum);
                 return self.send_reply(host, origin, Version::NONE, reply.as_bytes());
+            }
+            // A library would repeat the transaction after `TRYAGAIN`, and some partitions now count it as checked.
+            (BroadcastKind::WatchCheck, Some(error)) => {
+                format!("TIMEDOUT the transaction could not be checked for a lost WATCH: {error}")
+            }
+            (BroadcastKind::WatchCheck, None) => {
+                let connection = self.clients.modify_connection(origin.connection);
+                connection.expect("the task has a connection").has_checked_watches = true;
+                if broadcast.reply_sum == 0 {
+                    return self.submit_keyless_transaction(host, origin, &broadcast.frames);
+                }
+                LOST_WATCH_ERROR.to_owned()
             }
             (_, None) => return self.send_reply(host, origin, Version::NONE, b"+OK\r\n"),
             (BroadcastKind::Count, Some(error)) => error,

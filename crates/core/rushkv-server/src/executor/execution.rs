@@ -309,6 +309,7 @@ impl Server {
             Operation::CountKeys => self.count_keys(host, header, &mut reply),
             Operation::Clear => self.clear_partition(host, request, &mut reply),
             Operation::ScanKeys(cursor) => Some(self.start_key_scan(host, request, cursor)),
+            Operation::CheckWatches => self.check_partition_watches(host, request),
             Operation::GetCommitVersion => self.send_commit_version(host, header),
             Operation::OpenExport(min_version) => {
                 self.open_export(host, header, min_version);

@@ -98,6 +98,8 @@ pub(crate) enum Operation {
     ScanKeys(u64),
     Verify,
     GetCommitVersion,
+    /// See [`crate::Server::submit_watch_check`].
+    CheckWatches,
     /// The snapshot must hold at least this version.
     OpenExport(Version),
 }

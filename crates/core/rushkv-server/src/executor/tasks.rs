@@ -14,7 +14,7 @@ use rushkv_resp::limits::check_limit;
 use rushkv_resp::{Protocol, Reply, ReplyWriter, encode_request, parse_integer, parse_reply};
 use rushkv_store::KeyPage;
 use rushkv_types::driver::{ConnectionId, Host};
-use rushkv_types::{PartitionId, SLOT_COUNT, Slot, Version, get_partition, get_slot_range};
+use rushkv_types::{Duration, PartitionId, SLOT_COUNT, Slot, Version, get_partition, get_slot_range};
 
 use crate::Server;
 use crate::compat::forwarded_scans::FORWARDED_REQUEST_BYTES;
@@ -24,7 +24,7 @@ use crate::executor::broadcasts::Broadcast;
 use crate::executor::execution::Submission;
 use crate::executor::request::{Destination, Operation, Origin, Request};
 use crate::frontend::connection::Barrier;
-use crate::frontend::local::{CommandResult, Invocation};
+use crate::frontend::local::{CommandResult, Invocation, parse_integer_argument};
 
 /// The position of the slot in a SCAN cursor.
 pub(crate) const CURSOR_SLOT_SHIFT: u32 = 32;
@@ -409,7 +409,7 @@ impl Server {
     }
 
     /// Runs `RKV.PARTITION partition (DBSIZE | FLUSHALL | VERSION | SCAN cursor [options])`. Only `FLUSHALL` uses `envelope`.
-    /// [`crate::compat::outages`] has `STALL` and `FENCE`.
+    /// [`crate::compat::outages`] has `STALL` and `FENCE`. `LOSTWATCHES session_id age_us` is [`Self::submit_watch_check`].
     pub(crate) fn submit_partition_command(
         &mut self,
         host: &mut dyn Host,
@@ -427,6 +427,17 @@ impl Server {
             }
             [_, _, name] if name.eq_ignore_ascii_case(b"fence") => {
                 return self.submit_fence(host, origin, partition, envelope);
+            }
+            [_, _, name, session_id, age_us]
+                if name.eq_ignore_ascii_case(b"lostwatches") && !origin.is_ordered() =>
+            {
+                let identity = self.get_identity(origin.connection);
+                self.check_role(identity, crate::UserRole::ReadOnly, "rkv.partition")?;
+                let session_id = parse_integer_argument(session_id)? as u64;
+                let age = Duration::from_micros(parse_integer_argument(age_us)? as u64);
+                let user = self.get_user_name(identity).to_owned();
+                self.submit_watch_check(host, origin, partition, (&user, session_id, age));
+                return Ok(());
             }
             _ => {}
         }
@@ -472,8 +483,7 @@ impl Server {
 
     /// Parses the id of a partition that is in the map.
     pub(crate) fn parse_partition(&self, argument: &[u8]) -> CommandResult<PartitionId> {
-        let (partition, partition_count) =
-            (crate::frontend::local::parse_integer_argument(argument)?, self.get_partition_count()?);
+        let (partition, partition_count) = (parse_integer_argument(argument)?, self.get_partition_count()?);
         u32::try_from(partition).ok().filter(|&index| index < partition_count).map(PartitionId).ok_or_else(
             || format!("ERR partition {partition} is outside the range 0 to {}", partition_count - 1).into(),
         )

@@ -107,6 +107,8 @@ pub(crate) struct Connection {
     pub transaction: Option<Box<Transaction>>,
     /// The number of transactions that have sent WATCH.
     pub watch_count: u64,
+    /// Whether a transaction without keys has been checked for a lost watch.
+    pub has_checked_watches: bool,
     pub task: Option<Box<Task>>,
     /// The number and the size of the requests that have been parsed and wait to be executed.
     pub parked_count: usize,

@@ -14,6 +14,7 @@ use rushkv_types::driver::{ConnectionId, Host};
 use rushkv_types::{Duration, PartitionId, Version, compute_slot, get_partition};
 
 use crate::Server;
+use crate::executor::broadcasts::run_keyless_transaction;
 use crate::executor::execution::Submission;
 use crate::executor::request::{Destination, Operation, Origin, RequestHeader, WatchRole, visit_commands};
 use crate::executor::tasks::TaskKind;
@@ -153,6 +154,19 @@ impl Server {
         }
     }
 
+    /// Executes the validated commands in `frames`, which have no keys, as a transaction.
+    pub(crate) fn submit_keyless_transaction(&mut self, host: &mut dyn Host, origin: Origin, frames: &[u8]) {
+        let protocol =
+            self.clients.get_connection(origin.connection).expect("a task has a connection").protocol;
+        let submit = |commands: &[Command<'_>]| {
+            let submission = Submission::new(origin, Operation::Transaction(Version::MAX), frames, commands);
+            self.submit_commands(host, None, Submission { protocol, ..submission })
+        };
+        if let Err(error) = visit_commands(frames, submit).flatten() {
+            self.send_error(host, origin, error);
+        }
+    }
+
     /// Returns the value of [`Origin::watch_role`] for a new request in `partition`.
     #[inline]
     pub(crate) fn choose_watch_role(&self, submission: &Submission<'_>, partition: PartitionId) -> WatchRole {
@@ -278,6 +292,9 @@ pub(crate) fn run_exec(server: &mut Server, call: &mut Invocation<'_>) -> Comman
     let watches = Watches::from_valid_bytes(&transaction.watches);
     visit_commands(frames, |commands| {
         let slot = server.validate_commands(call.caller.identity, watches, commands)?;
+        if slot.is_none() {
+            return run_keyless_transaction(server, call, frames.to_vec());
+        }
         let operation = Operation::Transaction(transaction.partition_version.unwrap_or(Version::MAX));
         let submission = Submission::new(Origin::new_ordered(call.connection), operation, frames, commands);
         let submission =

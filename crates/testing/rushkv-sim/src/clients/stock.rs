@@ -61,8 +61,6 @@ pub(super) struct StockClient {
     links: BTreeMap<Endpoint, Link>,
     /// The latest connection that the client has left without a close, as if that had been lost.
     half_open_connection: Option<ConnectionId>,
-    /// The transactions of this turn that were not sent, because they write nothing and have lost their watch.
-    unsent_operations: Vec<usize>,
 }
 
 fn create_violation(message: String) -> Violation {
@@ -88,7 +86,6 @@ impl StockClient {
             routes,
             links: BTreeMap::new(),
             half_open_connection: None,
-            unsent_operations: Vec::new(),
         }
     }
 
@@ -168,9 +165,6 @@ impl Session for StockClient {
             .as_ref()
             .filter(|_| request.is_transaction())
             .and_then(|watch| self.choose_watching_server(world, watch));
-        if watch.is_some() && request.is_transaction() && watching_server.is_none() && !request.is_write() {
-            return self.unsent_operations.push(operation);
-        }
         let server = watching_server.unwrap_or_else(|| {
             *self.routes[route_index].get_or_insert_with(|| {
                 self.servers.start + self.random.draw_below(self.servers.len() as u64) as usize
@@ -246,7 +240,6 @@ impl Session for StockClient {
     }
 
     fn finish_turn(&mut self, world: &mut World, completions: &mut Vec<Completion>) -> Time {
-        completions.extend(self.unsent_operations.drain(..).map(|operation| (operation, Outcome::Failed)));
         let get_deadline = |link: &Link| link.pending.front().map_or(Time::MAX, |request| request.deadline);
         while let Some((&server, link)) = self.links.iter().find(|(_, link)| get_deadline(link) <= world.now)
         {

@@ -172,12 +172,14 @@ fn commands_for_all_servers_are_complete_or_fail_with_slot_maps_of_any_age() {
 }
 
 #[test]
-fn counts_of_a_new_cluster_add_up_and_each_scan_covers_it() {
+fn listed_shares_of_a_new_cluster_add_up_and_each_scan_covers_it() {
     let mut script = start_empty_cluster(1);
     write_keys_at_all_servers(&mut script);
     let (mut counts, mut scanned_counts) = (Vec::new(), Vec::new());
     for server in list_primaries(&script) {
         let session = script.open_session(server);
+        assert_eq!(script.execute_in_session(session, "DBSIZE"), "ERR");
+        script.execute_in_session(session, "CLUSTER NODES");
         counts.push(script.execute_in_session(session, "DBSIZE").parse::<usize>().unwrap());
         scanned_counts.push(scan_to_end(&mut script, session, "0", Vec::new()));
     }
@@ -253,6 +255,7 @@ fn count_of_a_share_needs_a_manager() {
     write_keys(&mut script);
     let session = script.open_session(script.get_primary());
     assert_eq!(script.execute_in_session(session, "FLUSHALL"), "OK");
+    script.execute_in_session(session, "CLUSTER NODES");
     script.inject_fault(&MANAGERS, FaultKind::Freeze, 10_000);
     script.run_for(1);
     assert_eq!(script.execute_in_session(session, "DBSIZE"), "TRYAGAIN");
@@ -385,7 +388,9 @@ fn count_fails_while_no_listed_server_has_heard_of_the_first_failover() {
     script.wait_until(|script| script.list_members().first().is_some_and(|&member| member != primary));
     // A client that loads the slot map from `informed_server` lists only the new primary.
     let new_primary = script.get_primary();
-    assert_eq!(execute_on_new_connection(&mut script, new_primary, "DBSIZE"), "ERR");
+    let session = script.open_session(new_primary);
+    script.execute_in_session(session, "CLUSTER NODES");
+    assert_eq!(script.execute_in_session(session, "DBSIZE"), "ERR");
 }
 
 #[test]

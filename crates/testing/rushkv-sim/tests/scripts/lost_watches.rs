@@ -305,3 +305,62 @@ fn watch_of_very_many_keys_consists_of_short_requests_and_covers_its_last_key() 
         assert_eq!(execute_transaction(&mut script, session), expected);
     }
 }
+
+/// Returns the reply to `EXEC` of the `commands`, each of which ends with a line feed.
+fn execute_commands(script: &mut Script, session: ConnectionId, commands: &str) -> String {
+    let lines = format!("MULTI\n{commands}EXEC");
+    script.send_lines(session, &lines);
+    lines.lines().map(|_| script.read_session_text(session)).last().unwrap()
+}
+
+#[test]
+fn transaction_without_writes_is_refused_once_if_its_lost_watch_has_failed() {
+    for (commands, expected) in [("GET {w}:absent\n", "[null]"), ("PING\n", r#"["PONG"]"#), ("", "[]")] {
+        for has_failover in [false, true] {
+            run_script(|script| {
+                let watching_session = watch_key(script, "{w}");
+                script.simulation.world.close_client_end(watching_session);
+                if has_failover {
+                    replace_primary(script, CRASH);
+                }
+                let [earlier, later] = [(); 2].map(|()| connect_to_primary(script));
+                assert_eq!(execute_commands(script, earlier, commands), expected);
+                change_key(script, "{w}");
+                assert_eq!(
+                    [(); 2].map(|()| execute_commands(script, later, commands)),
+                    ["UNCERTAIN", expected]
+                );
+            });
+        }
+    }
+}
+
+#[test]
+fn backup_answers_no_transaction_whose_lost_watch_has_failed() {
+    for commands in ["GET {w}\n", ""] {
+        run_script(|script| {
+            let watching_session = watch_key(script, "{w}");
+            script.simulation.world.close_client_end(watching_session);
+            change_key(script, "{w}");
+            let session = script.open_session(script.get_members()[1]);
+            assert_eq!(
+                ["READONLY", "GET {w}"].map(|line| script.execute_in_session(session, line)),
+                ["OK", "new"]
+            );
+            assert_eq!(execute_commands(script, session, commands), "UNCERTAIN", "{commands:?}");
+        });
+    }
+}
+
+#[test]
+fn later_transaction_without_keys_is_checked_at_a_new_primary() {
+    run_script(|script| {
+        let sessions = script.get_members().map(|server| (server, script.open_session(server)));
+        sessions.iter().for_each(|&(_, session)| assert_eq!(execute_commands(script, session, ""), "[]"));
+        watch_key(script, "{w}");
+        replace_primary(script, CRASH);
+        change_key(script, "{w}");
+        let (_, session) = *sessions.iter().find(|(server, _)| *server == script.get_primary()).unwrap();
+        assert_eq!([(); 2].map(|()| execute_commands(script, session, "")), ["UNCERTAIN", "[]"]);
+    });
+}

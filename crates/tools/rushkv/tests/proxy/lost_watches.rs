@@ -174,3 +174,26 @@ fn user_cannot_fail_the_transactions_of_another() {
         assert_transaction_reply(&mut connect_user(address, "second"), key, REFUSAL);
     }
 }
+
+#[test]
+fn transaction_without_writes_of_a_read_only_user_fails_once_after_its_lost_watch_has_failed() {
+    let directory = create_memory_directory();
+    let (cluster, credentials) =
+        start_cluster_with_user(directory.path(), &["reader", "--role", "read-only"]);
+    let proxy = Proxy::start(&cluster, &["--plaintext", "--credentials", &format!("{credentials}/node")]);
+    let connect_user = |address: &str, user: &str| connect_as_user(address, &credentials, user);
+    let primary = find_primary(&cluster, |address| connect_user(address, "default"), "a");
+    let mut watching_client = connect_user(&proxy.address, "reader");
+    watching_client.assert_replies(&[("WATCH a", "OK")]);
+    close_connection(watching_client);
+    connect_user(&proxy.address, "reader").assert_replies(&[("MULTI", "OK"), ("EXEC", "[]")]);
+    connect_user(&primary, "default").assert_replies(&[("SET a 1", "OK")]);
+    for address in [&primary, &proxy.address] {
+        connect_user(address, "default").assert_replies(&[("MULTI", "OK"), ("EXEC", "[]")]);
+        for (commands, expected) in [(&["MULTI", "GET a", "EXEC"][..], "[1]"), (&["MULTI", "EXEC"], "[]")] {
+            let mut client = connect_user(address, "reader");
+            let replies = [(); 2].map(|()| client.execute_pipeline(commands).pop().unwrap());
+            assert!(replies[0].starts_with(REFUSAL) && replies[1] == expected, "{commands:?}: {replies:?}");
+        }
+    }
+}

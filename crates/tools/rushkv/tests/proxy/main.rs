@@ -168,7 +168,10 @@ fn body_of_an_http_request_is_not_executed() {
 #[test]
 fn time_is_that_of_a_server() {
     let (proxy, _calls) = start_mock_cluster(|call| {
-        // The first reply of a write transaction is that of its session annotation.
+        if call.commands.windows(11).any(|bytes| bytes == b"LOSTWATCHES") {
+            return Some(b":0\r\n".to_vec());
+        }
+        // The first reply of a transaction with keys is that of its session annotation.
         let prefix = if call.batch.is_some() { "*1\r\n*3\r\n$0\r\n\r\n:1\r\n" } else { "*1\r\n" };
         Some(format!("{prefix}*2\r\n$1\r\n7\r\n$1\r\n0\r\n").into_bytes())
     });

@@ -59,7 +59,7 @@ fn backup_answers_with_the_latest_write_also_while_its_primary_is_frozen() {
     let primary_name = cluster.find_node(&primary).unwrap();
     cluster.freeze_node(&primary_name).unwrap();
     assert_eq!(execute_call(backup, ReadMode::Hedge, &["GET", "key"]), "$3\r\n200\r\n");
-    reader.assert_replies(&[("MULTI", "OK"), ("GET key", "QUEUED"), ("EXEC", "[200]")]);
+    reader.assert_replies(&[("MGET key", "[200]")]);
     cluster.resume_node(&primary_name).unwrap();
 }
 

@@ -23,7 +23,7 @@ fn pipelined_commands_take_effect_and_are_answered_in_order() {
         ]);
         expected.extend([value, value, index, 0].map(|number| number.to_string()));
     }
-    commands.extend(["DBSIZE", "FLUSHALL", "GET key:1", "WAIT 2 0", "QUIT"].map(str::to_owned));
+    commands.extend(["RKV.DBSIZE", "FLUSHALL", "GET key:1", "WAIT 2 0", "QUIT"].map(str::to_owned));
     expected.extend(["500", "OK", "nil", "2", "OK"].map(str::to_owned));
     for (index, reply) in client.execute_pipeline(&commands).iter().enumerate() {
         assert_eq!(*reply, expected[index], "command {index}: {}", commands[index]);
@@ -149,8 +149,8 @@ fn each_key_is_served_and_counted_by_one_server_and_scanned_by_all() {
         scanned_keys.sort();
         assert!(scanned_keys.iter().eq(&expected_keys));
         assert_eq!(client.execute_command("KEYS key:*").split(' ').count(), expected_keys.len());
-        assert_eq!(client.execute_command("DBSIZE"), owned_key_count.to_string());
         let nodes = client.execute_command("CLUSTER NODES");
+        assert_eq!(client.execute_command("DBSIZE"), owned_key_count.to_string());
         let own_line = nodes.lines().find(|line| line.contains("myself,master")).unwrap();
         assert!(own_line.starts_with(&format!("{} {address}@", client.execute_command("CLUSTER MYID"))));
     }

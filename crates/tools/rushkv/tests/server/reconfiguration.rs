@@ -1,12 +1,11 @@
 //! The replies that a stock client gets while its partition changes.
 
-use std::io::{Read, Write};
-use std::net::{SocketAddr, TcpStream};
-use std::time::Duration;
+use std::io::Write;
+use std::net::TcpStream;
 
 use anyhow::ensure;
-use socket2::{Domain, Socket, Type};
 
+use crate::common::late_reader::spawn_late_reader;
 use crate::common::{Cluster, PlainClient, Role, TIMEOUT, wait_until};
 use crate::{fetch_info_field, find_primary, parse_redirect, start_single_partition_cluster};
 
@@ -84,7 +83,11 @@ fn refused_and_abandoned_writes_are_never_applied() {
         Ok(())
     })
     .unwrap();
-    client.assert_replies(&[("INCR key", "-TIMEDOUT"), ("INCR key", "-TIMEDOUT"), ("DBSIZE", "-TRYAGAIN")]);
+    client.assert_replies(&[
+        ("INCR key", "-TIMEDOUT"),
+        ("INCR key", "-TIMEDOUT"),
+        ("RKV.DBSIZE", "-TRYAGAIN"),
+    ]);
     client.stream.write_all(b"INCR key\r\nINCR key\r\n").unwrap();
     wait_for_parked_requests(&mut observer, 2);
     drop(client);
@@ -165,45 +168,14 @@ fn stopping_primary_answers_every_write_with_its_result_or_a_redirect() {
     assert_eq!(execute_with_retries(&new_primary, "GET key"), acknowledged_count.to_string());
 }
 
-/// Returns whether the server has ended its output to `client`, and awaits the acknowledgment in the TCP state FIN-WAIT-1.
-fn has_server_ended_output(client: &TcpStream) -> anyhow::Result<bool> {
-    let (server_port, client_port) = (client.peer_addr()?.port(), client.local_addr()?.port());
-    let (local_suffix, remote_suffix) = (format!(":{server_port:04X}"), format!(":{client_port:04X}"));
-    Ok(std::fs::read_to_string("/proc/net/tcp")?.lines().any(|line| {
-        let fields: Vec<_> = line.split_whitespace().collect();
-        fields[1].ends_with(&local_suffix) && fields[2].ends_with(&remote_suffix) && fields[3] == "04"
-    }))
-}
-
 /// A busy client acknowledges a reply with its next request. If the close waited for that, the request would always fail.
 #[test]
 fn stopping_server_closes_before_the_acknowledgment_of_a_reply_and_exits_after_it() {
     let mut cluster = start_single_partition_cluster(&[]);
     let address = find_primary(&cluster);
-    let (name, value) = (cluster.find_node(&address).unwrap(), "v".repeat(8 << 10));
-    // The reply exceeds the receive buffer, so its end stays unacknowledged until the client reads.
-    let socket = Socket::new(Domain::IPV4, Type::STREAM, None).unwrap();
-    socket.set_recv_buffer_size(1 << 10).unwrap();
-    socket.connect(&address.parse::<SocketAddr>().unwrap().into()).unwrap();
-    let mut client = TcpStream::from(socket);
-    client.write_all(format!("ECHO {value}\r\n").as_bytes()).unwrap();
-    client.peek(&mut [0]).unwrap();
-    let expected_reply = format!("${}\r\n{value}\r\n", value.len());
-    let reader = std::thread::spawn(move || {
-        wait_until(TIMEOUT, || {
-            ensure!(has_server_ended_output(&client)?, "the connection is open");
-            Ok(())
-        })
-        .unwrap();
-        // After the `LINGER_TIMEOUT` of a running server, or after an exit, this request would cause a reset.
-        std::thread::sleep(Duration::from_millis(2_500));
-        client.write_all(b"PING\r\n").unwrap();
-        let mut reply = String::new();
-        client.read_to_string(&mut reply).unwrap();
-        reply
-    });
+    let (name, reader) = (cluster.find_node(&address).unwrap(), spawn_late_reader(&address));
     cluster.stop_node(&name).unwrap();
-    assert_eq!(reader.join().unwrap(), expected_reply);
+    reader.join().unwrap();
 }
 
 #[test]

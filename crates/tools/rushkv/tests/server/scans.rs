@@ -55,10 +55,7 @@ fn one_server_covers_the_cluster_or_refuses_after_a_change_of_primary() {
     write_keys(&addresses[0]);
     cluster.run_admin(&["drain", &addresses[3]]).unwrap();
     let mut client = PlainClient::connect(&addresses[0]);
-    client.assert_replies(&[
-        ("DBSIZE", "-ERR a primary has changed since the creation of the cluster"),
-        ("RKV.DBSIZE", &KEY_COUNT.to_string()),
-    ]);
+    client.assert_replies(&[("DBSIZE", "-ERR a sum of DBSIZE"), ("RKV.DBSIZE", &KEY_COUNT.to_string())]);
     assert_eq!(count_listed_keys(&mut client), KEY_COUNT);
     client.assert_replies(&[("FLUSHALL", "OK")]);
     PlainClient::connect(&addresses[1]).assert_replies(&[("KEYS *", "[]")]);

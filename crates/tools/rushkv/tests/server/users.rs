@@ -119,5 +119,6 @@ fn users_get_only_their_role_and_their_keys() {
         "CLIENT KILL ID 1",
     ];
     connect_user(primary, "default").assert_replies(&admin_commands.map(|command| (command, "-NOPERM")));
-    connect_user(primary, "admin").assert_replies(&[("DBSIZE", "2"), ("FLUSHALL", "OK"), ("DBSIZE", "0")]);
+    let steps = [("RKV.DBSIZE", "2"), ("FLUSHALL", "OK"), ("RKV.DBSIZE", "0")];
+    connect_user(primary, "admin").assert_replies(&steps);
 }

@@ -1,4 +1,4 @@
-//! The steps that precede a transaction: the record of a `WATCH`, and the check of a write against the records of others.
+//! The steps that precede a transaction: the record of a `WATCH`, and its check against the records of others.
 
 use std::collections::BTreeMap;
 
@@ -10,13 +10,13 @@ use rushkv_resp::native::Watches;
 use rushkv_resp::parse_integer;
 use rushkv_store::Call;
 use rushkv_types::driver::Host;
-use rushkv_types::{Duration, Instant, Version};
+use rushkv_types::{Duration, Version};
 
 use super::WatchEnd;
 use super::table::{Conflict, Entry, Owner, Session, add_keys, compute_record_bytes};
+use crate::Server;
 use crate::executor::request::{Destination, Operation, Request, RequestHeader};
 use crate::executor::waiting::Wait;
-use crate::{Server, UserRole};
 
 /// How long a transaction waits for the end of an open watch. It is below the documented client timeouts of 1 s.
 const OPEN_WATCH_TIMEOUT: Duration = Duration::from_millis(500);
@@ -88,10 +88,14 @@ impl Server {
         let wait = self.execute_body(host, request, body, sees_pending, verdict, reply);
         if let Some(session) = checked_session
             && wait.is_none()
-            && self.store.get_reply_version() != Version::NONE
+            && (!request.is_write() || self.store.get_reply_version() != Version::NONE)
             && has_step_reply(header.operation, reply, step_index)
         {
-            self.lost_watches.table.get_partition(header.partition).record_transaction(session, self.now);
+            self.lost_watches.table.get_partition(header.partition).record_transaction(
+                session,
+                verdict.has_lost_watch,
+                self.now,
+            );
         }
         wait
     }
@@ -101,7 +105,7 @@ impl Server {
     #[inline]
     fn find_annotation(&self, request: &Request<'_>) -> Option<(SessionAnnotation, usize)> {
         let RequestHeader { origin, operation, partition, received_at, .. } = request.header;
-        let may_have_records = self.lost_watches.table.partitions.contains_key(&partition);
+        let may_have_records = self.lost_watches.may_have_records(partition);
         let action = match (operation, origin.destination) {
             (Operation::Batch(_), _) if !may_have_records => return None,
             (Operation::Batch(_), _) => {
@@ -135,13 +139,7 @@ impl Server {
     ) -> Admission<(WatchVerdict, Option<Session>)> {
         let (partition, slot, identity) =
             (header.partition, header.slot, self.get_identity(header.origin.connection));
-        let is_exempt = match action {
-            SessionAction::Execute(_) => {
-                !request.is_write() || !self.lost_watches.table.partitions.contains_key(&partition)
-            }
-            _ => self.check_role(identity, UserRole::ReadWrite, "watch").is_err(),
-        };
-        if is_exempt {
+        if matches!(action, SessionAction::Execute(_)) && !self.lost_watches.may_have_records(partition) {
             return Ok(Default::default());
         }
         if !self.load_watch_records(host, partition, header.ticket)? {
@@ -151,11 +149,10 @@ impl Server {
         let build_id = |user, watch_number| WatchRecordId { slot, user, session_id, watch_number };
         match action {
             SessionAction::Execute(age) => {
-                let connected_at = Instant(header.received_at.0.saturating_sub(age.as_nanos() as u64));
                 return self.check_transaction(
                     host,
                     request,
-                    Session { slot, user, id: session_id, connected_at },
+                    Session::new(header, vec![slot], user, session_id, age),
                 );
             }
             SessionAction::Watch(number) => {
@@ -227,8 +224,8 @@ impl Server {
         Ok(version)
     }
 
-    /// Decides whether the write transaction of `session` must be refused.
-    fn check_transaction(
+    /// Decides whether the transaction of `session` must be refused.
+    pub(super) fn check_transaction(
         &mut self,
         host: &mut dyn Host,
         request @ Request { header, .. }: &Request<'_>,
@@ -242,7 +239,9 @@ impl Server {
         let is_overdue = self.now - received_at >= OPEN_WATCH_TIMEOUT;
         let [mut lost_keys, mut open_keys, mut own_keys] = [(); 3].map(|()| WatchedKeys::default());
         let mut has_conflicts = false;
-        for (conflict, record) in watches.iter_conflicts(&session, is_connected) {
+        for (conflict, record) in
+            session.slots.iter().flat_map(|&slot| watches.iter_conflicts(&session, slot, is_connected))
+        {
             has_conflicts = true;
             match (conflict, is_overdue) {
                 (Conflict::Refuse, _) | (Conflict::AwaitThenRefuse, true) => lost_keys.add_record(record),
@@ -257,7 +256,9 @@ impl Server {
         if ticket.is_some_and(|ticket| self.store.has_current_execution(partition, ticket)) {
             return Ok((WatchVerdict { record_version: None, has_lost_watch: true }, Some(session)));
         }
-        if let Some(record) = watches.find_own_record(&session).filter(|_| !request.watches.is_empty()) {
+        if let Some(record) =
+            watches.find_own_record(&session, header.slot).filter(|_| !request.watches.is_empty())
+        {
             own_keys.add_record(record);
         }
         let (may_load, latest_time) =
@@ -292,7 +293,7 @@ impl Server {
         if !has_lost_watch || !origin.is_ordered() {
             return Ok((WatchVerdict { record_version: None, has_lost_watch }, Some(session)));
         }
-        self.lost_watches.table.get_partition(partition).record_transaction(session, self.now);
+        self.lost_watches.table.get_partition(partition).record_transaction(session, true, self.now);
         if !self.refuse_watched_request(host, origin, partition, "may have lost a watch") {
             self.send_error(host, origin, LOST_WATCH_ERROR);
         }
@@ -300,11 +301,13 @@ impl Server {
     }
 }
 
-/// Returns whether `request` is a WATCH or has an annotation, so that only the primary can answer it.
+/// Returns whether `request` is a WATCH or a transaction of a session, so that only the primary, which has the records, can answer it.
 pub(crate) fn is_session_request(Request { header, commands, .. }: &Request<'_>) -> bool {
-    matches!(header.operation, Operation::Transaction(_))
-        && (header.origin.destination == Destination::Task
-            || commands.first().and_then(SessionAnnotation::parse_command).is_some())
+    match header.operation {
+        Operation::Transaction(_) if header.origin.is_ordered() => true,
+        Operation::Command => false,
+        _ => commands.iter().any(|command| SessionAnnotation::parse_command(command).is_some()),
+    }
 }
 
 /// Returns whether `reply` answers the step at `step_index`. A batch may end before it.

@@ -2,8 +2,9 @@
 //!
 //! Many libraries send `MULTI` on another connection than `WATCH` if they reconnect or learn of a new primary in between. That
 //! transaction equals one without a watch. So the primary logs a *record* of each watch before it answers `WATCH`, and deletes it
-//! after the reply that ends the watch. A write transaction is refused, once per connection, if a record of the same user and slot
-//! has a changed key, and the transaction's connection may have replaced that of the record.
+//! after the reply that ends the watch. A transaction is refused, once per connection, if a record of the same user and slot
+//! has a changed key, and the transaction's connection may have replaced that of the record. A transaction without keys has no slot, so
+//! it is checked against the records of all partitions: see [`keyless`].
 //!
 //! A *session* is a client's connection to this server or to the proxy, which names it in a [`rushkv_commands::SessionAnnotation`].
 //!
@@ -12,6 +13,7 @@
 //! and [`storage`] keeps the stored ones equal to them.
 
 mod admission;
+mod keyless;
 mod storage;
 mod table;
 
@@ -66,6 +68,11 @@ impl LostWatches {
     pub(crate) fn yield_turn(&mut self) -> Wait {
         self.next_recheck_at = Instant::ZERO;
         Wait::Watches
+    }
+
+    #[inline]
+    pub(crate) fn may_have_records(&self, partition: PartitionId) -> bool {
+        self.table.partitions.contains_key(&partition)
     }
 
     pub(crate) fn get_session_id(&self, connection: ConnectionId) -> u64 {

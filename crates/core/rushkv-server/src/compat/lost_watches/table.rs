@@ -8,6 +8,8 @@ use rushkv_replication::TransactionToken;
 use rushkv_types::driver::ConnectionId;
 use rushkv_types::{Duration, Instant, PartitionId, Slot, Version};
 
+use crate::executor::request::RequestHeader;
+
 /// The longest time that a library is assumed to need for a reconnect, while the partition has one primary.
 const RECONNECT_TIMEOUT: Duration = Duration::from_secs(60);
 /// The longest time that a client is assumed to need from the loss of its watch to `EXEC`.
@@ -49,12 +51,23 @@ pub(super) struct Entry {
     pub token: Option<TransactionToken>,
 }
 
-/// The connection that has sent a write transaction.
+/// The connection that has sent a transaction.
 pub(super) struct Session {
-    pub slot: Slot,
+    /// The slot of the transaction, or if it has no keys, each slot of the partition in which the user has records.
+    pub slots: Vec<Slot>,
     pub user: String,
     pub id: u64,
     pub connected_at: Instant,
+    /// Identifies a transaction whose request may arrive again. It is the age in its annotation.
+    pub request_id: Option<Duration>,
+}
+
+/// The latest transaction of a session that was checked against a record.
+#[derive(Clone, Copy, Default)]
+struct CheckedTransaction {
+    checked_at: Instant,
+    /// The [`Session::request_id`] of the latest refusal. The reply to a read is not stored, so its retry is checked again.
+    refused_request_id: Option<Duration>,
 }
 
 /// What a record with a changed key means for a transaction.
@@ -79,8 +92,8 @@ pub(super) struct PartitionWatches {
     pub deletions: BTreeMap<WatchRecordId, Option<TransactionToken>>,
     /// The time from which loads and deletions need no request.
     pub synchronize_at: Instant,
-    /// For each slot and user with a record, the time of each session's latest transaction that was checked against one.
-    checked_sessions: BTreeMap<(Slot, String), BTreeMap<u64, Instant>>,
+    /// For each slot and user with a record, each session that was checked against one.
+    checked_sessions: BTreeMap<(Slot, String), BTreeMap<u64, CheckedTransaction>>,
 }
 
 /// Lacks the promoted partitions that are known to have no records.
@@ -120,17 +133,30 @@ fn build_id_range(slot: Slot, user: &str, session_ids: RangeInclusive<u64>) -> R
     build_id(session_ids.start(), 0)..=build_id(session_ids.end(), u64::MAX)
 }
 
+impl Session {
+    /// Returns the session with `id`, whose connection had `age` at the arrival of `header`.
+    pub fn new(header: &RequestHeader, slots: Vec<Slot>, user: String, id: u64, age: Duration) -> Self {
+        let connected_at = Instant(header.received_at.0.saturating_sub(age.as_nanos() as u64));
+        Self { slots, user, id, connected_at, request_id: (!header.origin.is_ordered()).then_some(age) }
+    }
+}
+
 impl PartitionWatches {
     /// Yields the records whose watch `session` may be continuing. A session that has finished a transaction since the
     /// `WATCH` continues none.
     pub fn iter_conflicts(
         &self,
         session: &Session,
+        slot: Slot,
         is_connected: impl Fn(ConnectionId) -> bool,
     ) -> impl Iterator<Item = (Conflict, &WatchRecord)> {
-        let checked_sessions = self.checked_sessions.get(&(session.slot, session.user.clone()));
-        let checked_at = checked_sessions.and_then(|sessions| sessions.get(&session.id)).copied();
-        let entries = self.entries.range(build_id_range(session.slot, &session.user, 0..=u64::MAX));
+        let checked_at = (self.checked_sessions.get(&(slot, session.user.clone())))
+            .and_then(|sessions| sessions.get(&session.id))
+            .filter(|checked| {
+                session.request_id.is_none() || checked.refused_request_id != session.request_id
+            })
+            .map(|checked| checked.checked_at);
+        let entries = self.entries.range(build_id_range(slot, &session.user, 0..=u64::MAX));
         entries.filter_map(move |(id, entry)| {
             // After a change of primary, a library continues on a connection of any age.
             let opened_at = entry.opened_at.unwrap_or(Instant::ZERO);
@@ -150,18 +176,31 @@ impl PartitionWatches {
         })
     }
 
-    /// Returns the record of the latest watch of `session`.
-    pub fn find_own_record(&self, session: &Session) -> Option<&WatchRecord> {
-        let range = build_id_range(session.slot, &session.user, session.id..=session.id);
+    /// Returns the record of the latest watch of `session` in `slot`.
+    pub fn find_own_record(&self, session: &Session, slot: Slot) -> Option<&WatchRecord> {
+        let range = build_id_range(slot, &session.user, session.id..=session.id);
         self.entries.range(range).next_back().map(|(_, entry)| &entry.record)
     }
 
-    pub fn record_transaction(&mut self, session: Session, now: Instant) {
-        let sessions = self.checked_sessions.entry((session.slot, session.user)).or_default();
-        if sessions.len() >= MAX_CHECKED_SESSION_COUNT {
-            sessions.pop_first();
+    /// Returns the slots in which `user` has records.
+    pub fn list_slots(&self, user: &str) -> Vec<Slot> {
+        let mut slots: Vec<_> = self.entries.keys().filter(|id| id.user == user).map(|id| id.slot).collect();
+        slots.dedup();
+        slots
+    }
+
+    pub fn record_transaction(&mut self, session: Session, is_refused: bool, now: Instant) {
+        for slot in session.slots {
+            let sessions = self.checked_sessions.entry((slot, session.user.clone())).or_default();
+            if sessions.len() >= MAX_CHECKED_SESSION_COUNT {
+                sessions.pop_first();
+            }
+            let checked = sessions.entry(session.id).or_default();
+            checked.checked_at = now;
+            if is_refused {
+                checked.refused_request_id = session.request_id;
+            }
         }
-        sessions.insert(session.id, now);
     }
 
     fn queue_deletion(&mut self, id: WatchRecordId, token: Option<TransactionToken>, now: Instant) {
@@ -176,7 +215,7 @@ impl PartitionWatches {
         self.checked_sessions.retain(|(slot, user), sessions| {
             let entries = self.entries.range(build_id_range(*slot, user, 0..=u64::MAX));
             let first_opened_at = entries.map(|(_, entry)| entry.opened_at.unwrap_or(Instant::ZERO)).min();
-            sessions.retain(|_, checked_at| first_opened_at.is_some_and(|time| *checked_at > time));
+            sessions.retain(|_, checked| first_opened_at.is_some_and(|time| checked.checked_at > time));
             !sessions.is_empty()
         });
     }
