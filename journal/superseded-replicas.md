@@ -65,3 +65,21 @@ With 14 tables and 32 replicas, the loss of any one table left 22 to 32 replicas
 ## A wrong oracle
 
 Seed 8302033 reported a destroyed write. That write had survived a first forced recovery, moved to other servers, and was lost by a second one. The oracle now forgets the disks of a write that the partition has kept.
+
+## Salvage of blocks, and without a MANIFEST or a catalog
+
+The first salvage handled only whole tables, refused without the `MANIFEST` or both catalogs, and deleted the keys of a replica that no record listed.
+
+| Option | Verdict |
+|---|---|
+| RocksDB's `repair` | Not tried. By its source it sets a table with a corrupt block aside whole, and ingested tables have their sequence number only in the `MANIFEST` |
+| An offline export command | A second path to the same files, which could not apply the log or return the intact slots to service |
+| Put the intact blocks of a damaged table on top, where no newer table has the key | Wrong if a third, lost table is the newest: an old value then replaces a newer one |
+| **Write the key range of a damaged table again from all tables, oldest first** | Chosen. It needs space only for that range, and without a `MANIFEST` the range is everything |
+
+Without the `MANIFEST`, file numbers do not give the order, because a compaction's output can have a higher number than a newer ingestion. Headers have versions, so the highest
+version in a table's part of a replica does. A part with only deletions sorts first, which can revive deleted keys but hides no value. That order is inferred, so nothing from it is served.
+
+A table whose footer is gone has lost the base of its checksums, so its blocks cannot be verified. The file stays in `engine/damaged/`.
+
+Commands cannot express a flush of one partition or the removal of a list item from unknown neighbors. The export therefore has a second file with the events of the change feed.

@@ -148,7 +148,7 @@ pub trait Engine {
     fn record_backlog(&self) {}
 }
 
-/// The tables of an engine that are missing or truncated. Only their first and last keys are known.
+/// The tables and blocks that an engine has lost. Only the bounds of their keys are known.
 pub trait LostTables {
     /// Returns whether one of them may have held a key or a deletion within `range`.
     fn overlaps_range(&self, range: &Range<Vec<u8>>) -> bool;
@@ -184,6 +184,11 @@ pub fn get_replica_range(replica: ReplicaId) -> Range<Vec<u8>> {
 /// Returns the engine key of the entry at `version` of a superseded log. Its value is the payload.
 pub fn build_entry_key(replica: ReplicaId, version: Version) -> Vec<u8> {
     [&get_replica_prefix(replica)[..], &version.0.to_be_bytes()].concat()
+}
+
+/// Returns the version in a key of [`build_entry_key`], or `None` for a key of a replica's data.
+pub fn parse_entry_key(key: &[u8]) -> Option<Version> {
+    key.get(REPLICA_PREFIX_BYTES..)?.try_into().ok().map(u64::from_be_bytes).map(Version)
 }
 
 /// The smallest first byte of a payload that the next entry continues.

@@ -22,8 +22,10 @@ pub enum SupersessionReason {
     ForkedHistory,
     /// Its digest differs from those of the other members.
     DigestMismatch,
-    /// A missing or truncated table held a part of its keys, so others may have outdated values.
+    /// A lost table or block held a part of its keys, so others may have outdated values.
     DamagedTable,
+    /// A salvage has found its keys or its entries without a usable catalog record. The partition of keys is unknown.
+    LostCatalog,
 }
 
 /// As an extension of a replica, the reason why it has diverged.

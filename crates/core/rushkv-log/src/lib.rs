@@ -26,7 +26,7 @@ mod writer;
 use serde::{Deserialize, Serialize};
 
 pub use format::{SECTOR_BYTES, edit_batch};
-pub use replay::{Replay, replay_log};
+pub use replay::{Replay, replay_log, visit_intact_records};
 pub use writer::{Log, LogCompletion};
 
 /// Numbers the batches of one run. The first batch is 1.

@@ -72,3 +72,19 @@ fn replay_segment(
     }
     Ok(())
 }
+
+/// Calls `visit` with the records of every batch that has correct checksums, in no order. It needs no position, and so also
+/// finds the batches after damage, and the trimmed ones that have not been overwritten.
+pub fn visit_intact_records(disk: &dyn Disk, visit: &mut dyn FnMut(&[u8])) -> StorageResult<()> {
+    for segment in list_segments(disk)? {
+        let contents = read_segment(disk, segment.id)?;
+        for offset in (0..contents.bytes.len() as u64).step_by(SECTOR_BYTES) {
+            if let Some(payload) =
+                contents.decode_header(offset)?.and_then(|header| contents.get_payload(&header))
+            {
+                decode_records(payload, visit);
+            }
+        }
+    }
+    Ok(())
+}

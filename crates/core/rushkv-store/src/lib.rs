@@ -26,6 +26,7 @@ mod chunk;
 mod direct_loads;
 mod elements;
 mod export;
+mod export_details;
 mod fragments;
 mod garbage;
 mod job_memory;
@@ -54,8 +55,9 @@ pub use api::{
 };
 pub use apply::apply_payloads;
 pub use export::ExportCursor;
+pub use export_details::export_details;
 pub use log_export::export_log;
 pub use memory_engine::MemoryEngine;
 pub use payload::iter_entry_mutations;
-pub use salvage::remove_damaged_slots;
+pub use salvage::{decode_version, remove_damaged_slots};
 pub use store::{PREFETCH_KEYS, Store, compute_untouched_time, iter_written_keys};

@@ -6,7 +6,7 @@ use rushkv_commands::{Key, Keyspace};
 use rushkv_types::storage::{
     Engine, LostTables, PartWriter, REPLICA_PREFIX_BYTES, Scan, StorageResult, WriteBatch, get_replica_prefix,
 };
-use rushkv_types::{ReplicaId, SLOT_COUNT, Slot};
+use rushkv_types::{ReplicaId, SLOT_COUNT, Slot, Version};
 
 use crate::layout;
 use crate::payload::{PartitionState, Payload};
@@ -94,4 +94,10 @@ fn recount_keys(engine: &dyn Engine, replica: ReplicaId) -> StorageResult<()> {
     let mut batch = WriteBatch::default();
     batch.push_operation(&[&state_key], Some(&state.encode_value()));
     engine.write_batch(&batch)
+}
+
+/// Returns the version in `value` if `engine_key` is that of a header.
+pub fn decode_version(engine_key: &[u8], value: &[u8]) -> Option<Version> {
+    layout::decode_header_key(engine_key).ok()??;
+    Some(layout::decode_header(value).ok()?.version)
 }

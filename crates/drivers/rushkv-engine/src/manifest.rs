@@ -36,6 +36,8 @@ const FINAL_FRAGMENT_TYPES: [u8; 2] = [1, 4];
 const CHECKSUM_MASK_DELTA: u32 = 0xa282_ead8;
 /// The tag of the field of a record that removes a table. Its level and its number follow.
 const DELETED_FILE_TAG: u64 = 6;
+/// The tag of the field that holds the number of the next new file.
+const NEXT_FILE_NUMBER_TAG: u64 = 3;
 
 /// A durable prefix of a `MANIFEST`, which ends with a record.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -78,6 +80,11 @@ impl ManifestMarker {
             prefix = prefix.max(Prefix::parse_marker_name(&entry?.file_name().to_string_lossy()));
         }
         Ok(Self { path: path.to_owned(), directory, prefix })
+    }
+
+    /// Returns the number of the `MANIFEST` that the marker names, or 0.
+    pub fn get_file_number(&self) -> u64 {
+        self.prefix.unwrap_or_default().file_number
     }
 
     /// Fails if the `MANIFEST` lacks a successful write, and removes the records of a failed one. Call it before the
@@ -238,16 +245,27 @@ fn list_record_ends(contents: &[u8], mut offset: usize) -> Vec<usize> {
 /// Removes `tables` from the closed database in `path`, whose `MANIFEST` must end with a whole record. RocksDB has no call
 /// that removes a given table without reading it.
 pub(super) fn append_table_removals(path: &Path, tables: &[LiveFile]) -> io::Result<()> {
-    let mut record = Vec::new();
+    let mut fields = Vec::new();
     for table in tables {
         let number = table.name.trim_start_matches('/').trim_end_matches(".sst").parse();
-        for mut field in [DELETED_FILE_TAG, table.level as u64, number.map_err(io::Error::other)?] {
-            while field >= 0x80 {
-                record.push(field as u8 | 0x80);
-                field >>= 7;
-            }
-            record.push(field as u8);
+        fields.extend([DELETED_FILE_TAG, table.level as u64, number.map_err(io::Error::other)?]);
+    }
+    append_fields(path, &fields)
+}
+
+/// Makes the closed database in `path` number its new files from `file_number` on.
+pub(super) fn append_next_file_number(path: &Path, file_number: u64) -> io::Result<()> {
+    append_fields(path, &[NEXT_FILE_NUMBER_TAG, file_number])
+}
+
+fn append_fields(path: &Path, fields: &[u64]) -> io::Result<()> {
+    let mut record = Vec::new();
+    for mut field in fields.iter().copied() {
+        while field >= 0x80 {
+            record.push(field as u8 | 0x80);
+            field >>= 7;
         }
+        record.push(field as u8);
     }
     let file_number =
         parse_current_file(&fs::read(path.join("CURRENT"))?).ok_or(io::ErrorKind::InvalidData)?;

@@ -99,7 +99,8 @@ impl Simulation {
             SupersessionReason::ForkedHistory => true,
             SupersessionReason::ConflictingEntry
             | SupersessionReason::DigestMismatch
-            | SupersessionReason::DamagedTable => false,
+            | SupersessionReason::DamagedTable
+            | SupersessionReason::LostCatalog => false,
         }
     }
 

@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Instant, UNIX_EPOCH};
 
 use anyhow::{Context, ensure};
+use ring::digest::{SHA256, digest};
 use rushkv_cli_support::admin_client::AdminClient;
 use rushkv_cli_support::output::write_output;
 use rushkv_manager::admin::SupersededStatus;
@@ -18,6 +19,9 @@ use super::create::{
 };
 use super::format::{FORMAT_VERSION, Manifest, build_partition_path, visit_commands};
 use super::workers::Workers;
+
+/// Holds what the commands of an export cannot express.
+const DETAILS_FILE: &str = "details.jsonl";
 
 /// The subcommands of `admin superseded`.
 #[derive(clap::Subcommand)]
@@ -100,20 +104,40 @@ async fn select_exported_replicas(
     for replica in &replicas {
         let directory = directory.join(&replica.id);
         let manifest = Manifest::read_from(&directory)?;
-        let reply = execute_subcommand(&mut source, "OPEN-SUPERSEDED", replica).await?;
-        let expected = source
-            .receive_export(PartitionId::FIRST, &reply, replica.last_version, async |_| Ok(()))
-            .await??;
+        let expected = fetch_checksum(&mut source, "OPEN-SUPERSEDED", replica).await?;
         ensure!(
-            matches!(&manifest.partitions[..], [record] if record.sha256 == expected.sha256),
+            matches!(&manifest.partitions[..], [record] if record.sha256 == expected),
             "{} is the export of another replica: {} on {} has other contents",
             directory.display(),
             replica.id,
             replica.server
         );
         visit_commands(&directory, &manifest.partitions[0], async |_, _| Ok(())).await?;
+        let path = directory.join(DETAILS_FILE);
+        let details = std::fs::read(&path).with_context(|| format!("cannot read {}", path.display()))?;
+        ensure!(
+            hex::encode(digest(&SHA256, &details))
+                == fetch_checksum(&mut source, "OPEN-DETAILS", replica).await?,
+            "{} differs from the details of {} on {}",
+            path.display(),
+            replica.id,
+            replica.server
+        );
     }
     Ok(replicas)
+}
+
+/// Returns the SHA-256 of the export of `replica` that `subcommand` opens.
+async fn fetch_checksum(
+    source: &mut Source,
+    subcommand: &str,
+    replica: &SupersededStatus,
+) -> anyhow::Result<String> {
+    let reply = execute_subcommand(source, subcommand, replica).await?;
+    Ok(source
+        .receive_export(PartitionId::FIRST, &reply, replica.last_version, async |_| Ok(()))
+        .await??
+        .sha256)
 }
 
 /// Sends `RKV.EXPORT subcommand` for `replica` to its server.
@@ -148,6 +172,12 @@ fn export_replicas(
         claim_directory(&directory)?;
         let path = build_partition_path(&directory, partition);
         let record = source.save_export(&workers, partition, &reply, replica.last_version, &path).await??;
+        let (reply, path) =
+            (execute_subcommand(source, "OPEN-DETAILS", replica).await?, directory.join(DETAILS_FILE));
+        if source.save_export(&workers, partition, &reply, replica.last_version, &path).await??.size_bytes > 0
+        {
+            eprintln!("the commands of {} are incomplete; see {}", replica.id, path.display());
+        }
         let manifest = Manifest {
             format_version: FORMAT_VERSION,
             cluster: cluster.to_owned(),
@@ -197,6 +227,11 @@ fn format_replicas(verb: &str, replicas: &[SupersededStatus]) -> anyhow::Result<
         is_unconfirmed,
     } in replicas
     {
+        let is_unlisted = log_start.is_none() && *reason == SupersessionReason::LostCatalog;
+        if is_unlisted {
+            writeln!(text, "{id}: an unknown partition on {server}, possibly outdated keys (lost catalog)")?;
+            continue;
+        }
         let contents = match log_start {
             None if *reason == SupersessionReason::DamagedTable => "possibly outdated keys".to_owned(),
             None => "all data".to_owned(),

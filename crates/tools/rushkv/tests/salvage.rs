@@ -4,7 +4,8 @@ mod common;
 
 use std::collections::BTreeMap;
 use std::fs::{self, OpenOptions};
-use std::path::Path;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use anyhow::{bail, ensure};
@@ -13,7 +14,7 @@ use rushkv_engine::{EngineSettings, RocksEngine, remove_lost_tables};
 use rushkv_manager::admin::AdminReply;
 use rushkv_replication::{DataModel, ReplicationSettings, read_store, salvage_replicas};
 use rushkv_runtime::FileDisk;
-use rushkv_store::{apply_payloads, remove_damaged_slots};
+use rushkv_store::{apply_payloads, decode_version, remove_damaged_slots};
 use rushkv_types::storage::{Engine, REPLICA_PREFIX_BYTES, Scan, Storage, WriteBatch};
 use rushkv_types::{EntryId, PartitionId, Random, StoreInfo, compute_slot};
 
@@ -30,7 +31,7 @@ fn build_value(index: u64) -> String {
 }
 
 /// Writes the keys, overwrites half of them in newer tables, adds keys that only the log has, and kills the servers.
-fn create_stopped_cluster() -> TestCluster {
+fn create_stopped_cluster(last_commands: &[&str]) -> TestCluster {
     let mut cluster = TestCluster::start(3);
     let address = cluster.list_addresses().remove(0);
     for is_overwrite in [false, true] {
@@ -43,6 +44,7 @@ fn create_stopped_cluster() -> TestCluster {
     for index in 0..KEY_COUNT {
         execute_on_primary(&address, &format!("SET {{key{index}}}:logged {index}"));
     }
+    last_commands.iter().for_each(|command| _ = execute_on_primary(&address, command));
     cluster.wait_until_healthy(TIMEOUT).unwrap();
     cluster.kill_nodes(&SERVERS).unwrap();
     cluster
@@ -99,7 +101,7 @@ fn check_salvage(source: &Path, expected: &StoreContents, name: &str, is_truncat
     }
     let settings = ReplicationSettings::new(StoreInfo::default(), Vec::new());
     let (model, mut partitions) = (DataModel { apply_payloads, remove_damaged_slots }, Vec::new());
-    remove_lost_tables(&engine_path, ENGINE_SETTINGS, |engine, lost_tables| {
+    remove_lost_tables(&engine_path, ENGINE_SETTINGS, decode_version, |engine, lost_tables| {
         partitions = salvage_replicas(&settings, model, Storage { disk: &disk, engine }, lost_tables, 1)?;
         Ok(())
     })
@@ -140,7 +142,7 @@ fn table_that_becomes_readable_during_a_salvage_still_counts_as_lost() {
     let table_path = paths.find(|path| path.extension() == Some("sst".as_ref())).unwrap();
     fs::rename(&table_path, &saved_path).unwrap();
     let mut result = None;
-    remove_lost_tables(&engine_path, ENGINE_SETTINGS, |engine, lost_tables| {
+    remove_lost_tables(&engine_path, ENGINE_SETTINGS, decode_version, |engine, lost_tables| {
         fs::rename(&saved_path, &table_path).unwrap();
         result = Some((engine.get_value(b"\0key")?, lost_tables.may_hold_latest_value(b"\0key")?));
         Ok(())
@@ -149,18 +151,9 @@ fn table_that_becomes_readable_during_a_salvage_still_counts_as_lost() {
     assert_eq!(result, Some((None, true)));
 }
 
-#[test]
-fn last_copy_without_a_table_loses_exactly_the_slots_that_the_operator_accepts() {
-    let mut cluster = create_stopped_cluster();
+/// Empties all stopped servers but the first, and starts that one with a salvage after it has found its damage.
+fn salvage_last_copy(cluster: &mut TestCluster) {
     let directory = cluster.get_node(SERVERS[0]).data_dir.clone();
-    // Some table holds the latest catalog.
-    let results = check_each_table(&directory);
-    assert!(results.iter().all(|(complete_count, _)| *complete_count > 0), "one table affects all replicas");
-    let partial_results =
-        results.iter().filter(|(complete_count, _)| (1..PARTITION_COUNT).contains(complete_count));
-    let (_, name) = partial_results.min().expect("no table holds only some replicas");
-
-    fs::remove_file(directory.join("engine").join(name)).unwrap();
     SERVERS[1..].iter().for_each(|name| cluster.wipe_node(name).unwrap());
     cluster.restart_nodes(&SERVERS).unwrap();
     let require_exit = || {
@@ -171,6 +164,105 @@ fn last_copy_without_a_table_loses_exactly_the_slots_that_the_operator_accepts()
     cluster.accept_exit(SERVERS[0]);
     fs::rename(directory.join("log/damaged"), directory.join("log/salvage")).unwrap();
     cluster.restart_nodes(&SERVERS[..1]).unwrap();
+}
+
+/// Exports the superseded replicas, and returns the concatenation of their files `name`.
+fn read_exports(cluster: &TestCluster, name: &str) -> String {
+    let directory = cluster.get_directory().join(format!("export-{name}"));
+    cluster.run_admin(&["superseded", "export", directory.to_str().unwrap()]).unwrap();
+    directory
+        .read_dir()
+        .unwrap()
+        .map(|entry| fs::read_to_string(entry.unwrap().path().join(name)).unwrap())
+        .collect()
+}
+
+fn list_files(directory: &Path, is_selected: impl Fn(&str) -> bool) -> Vec<PathBuf> {
+    let paths = directory.read_dir().unwrap().map(|entry| entry.unwrap().path());
+    paths.filter(|path| is_selected(path.file_name().unwrap().to_str().unwrap())).collect()
+}
+
+#[test]
+fn store_without_a_manifest_and_a_catalog_exports_its_latest_values_and_its_whole_log() {
+    let mut cluster = create_stopped_cluster(&["RPUSH queue a b", "LPUSH queue c", "RPOP queue"]);
+    let directory = cluster.get_node(SERVERS[0]).data_dir.clone();
+    fs::remove_file(directory.join("log/catalog")).unwrap();
+    for path in list_files(&directory.join("engine"), |name| name.starts_with("MANIFEST-")) {
+        fs::remove_file(path).unwrap();
+    }
+    salvage_last_copy(&mut cluster);
+    let require_replicas = || {
+        let list = cluster.run_admin(&["superseded"])?;
+        ensure!(list.contains("lost catalog"), "{list}");
+        Ok(())
+    };
+    wait_until(TIMEOUT, require_replicas).unwrap();
+    let (commands, details) =
+        (read_exports(&cluster, "partition-00000.resp"), read_exports(&cluster, "details.jsonl"));
+    for index in 0..KEY_COUNT {
+        assert!(commands.contains(&build_value(index)), "the export lacks the value of key{index}");
+        assert!(
+            commands.contains(&format!("{{key{index}}}:logged")),
+            "the export lacks the log of key{index}"
+        );
+    }
+    for expected in [r#""op":"lost_blocks""#, r#""written":[[-65536,"c"]]"#, r#""removed":[65536]"#] {
+        assert!(details.contains(expected), "the details lack {expected}");
+    }
+    assert!(!list_files(&directory.join("engine/damaged"), |name| name.ends_with(".sst")).is_empty());
+}
+
+#[test]
+fn corrupt_block_loses_only_its_own_keys() {
+    let directory = tempfile::tempdir().unwrap();
+    let build_key = |index: u32| [&[1; 17][..], &index.to_be_bytes()].concat();
+    let engine = RocksEngine::open(directory.path(), ENGINE_SETTINGS).unwrap();
+    // The second table overwrites the even keys, deletes the first ten by a range, and one by itself.
+    let mut batches = [WriteBatch::default(), WriteBatch::default()];
+    batches[1].delete_range(build_key(0)..build_key(10));
+    for index in 0..1_000 {
+        batches[0].push_operation(&[&build_key(index)], Some(b"old"));
+        if index >= 10 && index % 2 == 0 {
+            batches[1].push_operation(&[&build_key(index)], (index != 10).then_some(&[7; 1_000]));
+        }
+    }
+    batches.iter().for_each(|batch| engine.write_batch(batch).unwrap());
+    drop(engine);
+    let paths = list_files(directory.path(), |name| name.ends_with(".sst"));
+    let path = paths.iter().max_by_key(|path| path.metadata().unwrap().len()).unwrap();
+    let file = OpenOptions::new().write(true).open(path).unwrap();
+    file.write_all_at(b"corrupt", path.metadata().unwrap().len() / 2).unwrap();
+
+    let mut lost_indexes = Vec::new();
+    remove_lost_tables(directory.path(), ENGINE_SETTINGS, decode_version, |_, lost_tables| {
+        lost_indexes.extend(
+            (0..1_000).filter(|&index| lost_tables.overlaps_range(&(build_key(index)..build_key(index + 1)))),
+        );
+        Ok(())
+    })
+    .unwrap();
+    assert!((1..100).contains(&lost_indexes.len()), "{lost_indexes:?}");
+    let engine = RocksEngine::open(directory.path(), ENGINE_SETTINGS).unwrap();
+    for index in (0..1_000).filter(|index| !lost_indexes.contains(index)) {
+        let expected = (index > 10).then(|| if index % 2 == 0 { vec![7; 1_000] } else { b"old".to_vec() });
+        assert_eq!(engine.get_value(&build_key(index)).unwrap(), expected, "key {index}");
+    }
+    assert!(directory.path().join("damaged").join(path.file_name().unwrap()).exists());
+}
+
+#[test]
+fn last_copy_without_a_table_loses_exactly_the_slots_that_the_operator_accepts() {
+    let mut cluster = create_stopped_cluster(&[]);
+    let directory = cluster.get_node(SERVERS[0]).data_dir.clone();
+    // Some table holds the latest catalog.
+    let results = check_each_table(&directory);
+    assert!(results.iter().all(|(complete_count, _)| *complete_count > 0), "one table affects all replicas");
+    let partial_results =
+        results.iter().filter(|(complete_count, _)| (1..PARTITION_COUNT).contains(complete_count));
+    let (_, name) = partial_results.min().expect("no table holds only some replicas");
+
+    fs::remove_file(directory.join("engine").join(name)).unwrap();
+    salvage_last_copy(&mut cluster);
     let list_lost_slots = || match serde_json::from_str(&cluster.run_admin(&["recover", "--json"])?)? {
         AdminReply::Recovery { partitions, plan: Some(_), .. } if partitions.len() == PARTITION_COUNT => {
             Ok(Vec::from_iter(partitions.into_iter().flat_map(|recovery| recovery.lost_slots)))
@@ -189,12 +281,7 @@ fn last_copy_without_a_table_loses_exactly_the_slots_that_the_operator_accepts()
     wait_until(TIMEOUT, || cluster.wait_until_healthy(TIMEOUT).and_then(|_| cluster.run_admin(&["verify"])))
         .unwrap();
 
-    let export_directory = cluster.get_directory().join("export");
-    cluster.run_admin(&["superseded", "export", export_directory.to_str().unwrap()]).unwrap();
-    let read_export =
-        |entry: std::io::Result<fs::DirEntry>| fs::read_to_string(entry?.path().join("partition-00000.resp"));
-    let export: String =
-        export_directory.read_dir().unwrap().map(|entry| read_export(entry).unwrap()).collect();
+    let export = read_exports(&cluster, "partition-00000.resp");
     let (address, mut kept_count) = (cluster.list_addresses().remove(0), 0);
     for index in 0..KEY_COUNT {
         let reply = execute_on_primary(&address, &format!("MGET key{index} {{key{index}}}:logged"));

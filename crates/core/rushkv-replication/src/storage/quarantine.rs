@@ -46,7 +46,7 @@ pub fn mark_damage(disk: &dyn Disk, cause: &StorageError) {
     }
 }
 
-fn read_store_marker(disk: &dyn Disk) -> StorageResult<Option<StoreId>> {
+pub(super) fn read_store_marker(disk: &dyn Disk) -> StorageResult<Option<StoreId>> {
     Ok(disk.list_files()?.iter().find_map(|(name, _)| name.strip_prefix(STORE_MARKER_PREFIX)?.parse().ok()))
 }
 
@@ -111,7 +111,7 @@ impl Quarantine {
         tracing::warn!(
             "the store has a damaged table; it will be emptied and rebuilt once every partition has two other \
              working members. To run with the damaged data instead, delete the file log/{DAMAGED_MARKER} and restart. \
-             To run without the slots of a missing or truncated table, rename it to log/{SALVAGE_MARKER} and restart"
+             To run without the damaged slots, rename it to log/{SALVAGE_MARKER} and restart"
         );
         Ok(Self {
             store,

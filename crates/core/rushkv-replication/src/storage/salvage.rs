@@ -1,10 +1,10 @@
-//! Reduces a store that has lost tables to the slots that are provably complete.
+//! Reduces a store that has lost tables or blocks to the slots that are provably complete.
 //!
 //! The removal of a table uncovers older values of its keys. So the remaining keys of each slot in its range become a
 //! superseded replica, which an operator can export. The replica that lacks those slots has diverged, and the store counts
 //! as one with a damaged log. A partition that has no other copy therefore waits until an operator accepts the loss.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use rushkv_log::Log;
 use rushkv_types::storage::{
@@ -12,14 +12,17 @@ use rushkv_types::storage::{
     StorageResult, WriteBatch, get_replica_range,
 };
 use rushkv_types::superseded::{RemovedSlots, SupersededReplica, SupersessionReason};
-use rushkv_types::{ClusterMap, FeatureVersion, JobProgress, PartitionId, ReplicaId};
+use rushkv_types::{ClusterMap, ClusterVersions, FeatureVersion, JobProgress, PartitionId, ReplicaId};
 
-use super::catalog::{REPLICA_KEY_PREFIX, STORE_KEY, StoreRecord, UNKNOWN_INCARNATION};
+use super::catalog::{REPLICA_KEY_PREFIX, STORE_KEY, StoreRecord, UNKNOWN_INCARNATION, decode_record};
 use super::catalog_copy::read_catalog_copy;
 use super::checkpoint::{Checkpoint, ReplicaUpdate};
 use super::entries::{EntryLog, EntryRange};
-use super::recovery::{RecoveredReplica, read_incomplete_store};
+use super::quarantine::read_store_marker;
+use super::recovery::{RecoveredReplica, RecoveredStore, read_incomplete_store};
+use super::stored_map::StoredMap;
 use super::superseded::SupersededUpdate;
+use super::unlisted::{UnlistedEntries, find_unlisted_replicas};
 use crate::settings::ReplicationSettings;
 
 /// The functions that know the format of payloads and the layout of a replica's keys.
@@ -31,9 +34,9 @@ pub struct DataModel {
     pub remove_damaged_slots: RemoveDamagedSlots,
 }
 
-/// Removes from each replica what `lost_tables` may have held, and returns the partitions of the complete replicas. At
-/// feature version 0, it deletes the others. Its writes are not atomic, so the engine must be a copy. `seed` must differ
-/// between calls.
+/// Removes from each replica what `lost_tables` may have held, and returns the partitions of the complete replicas. It
+/// deletes no key and no entry that another replica lacks. Its writes are not atomic, so the engine must be a copy. `seed`
+/// must differ between calls.
 pub fn salvage_replicas(
     settings: &ReplicationSettings,
     model: DataModel,
@@ -41,26 +44,16 @@ pub fn salvage_replicas(
     lost_tables: &dyn LostTables,
     seed: u64,
 ) -> StorageResult<Vec<PartitionId>> {
-    let build_refusal = || StorageError::DamagedTable("no replica is known to be complete".to_owned());
-    if !restore_catalog(storage, lost_tables)? {
-        return Err(build_refusal());
-    }
-    let mut recovered = read_incomplete_store(storage)?;
+    let (mut recovered, mut last_id) = recover_catalog(storage, lost_tables)?;
+    let store = recovered.store.ok_or_else(|| {
+        StorageError::DamagedTable("neither engine/ nor log/ has the id of the store".to_owned())
+    })?;
     let is_damaged = |id| lost_tables.overlaps_range(&get_replica_range(id));
-    if recovered.versions.active < FeatureVersion::V1 {
-        let replicas = recovered.replicas.extract_if(.., |_, replica| is_damaged(replica.id));
-        recovered.retired.extend(replicas.map(|(_, replica)| replica.id));
+    for update in &mut recovered.superseded {
+        if is_damaged(update.replica.id) && update.replica.reason != SupersessionReason::LostCatalog {
+            update.replica.reason = SupersessionReason::DamagedTable;
+        }
     }
-    let superseded_ids = recovered.superseded.iter().map(|update| update.replica.id);
-    let mut ids: Vec<_> =
-        recovered.replicas.values().map(|replica| replica.id).chain(superseded_ids).collect();
-    let store = recovered.store.filter(|_| !ids.is_empty()).ok_or_else(build_refusal)?;
-    ids.sort_unstable();
-    delete_other_replicas(storage.engine, &ids)?;
-    for update in recovered.superseded.iter_mut().filter(|update| is_damaged(update.replica.id)) {
-        update.replica.reason = SupersessionReason::DamagedTable;
-    }
-    let mut last_id = ids.iter().chain(&recovered.retired).copied().max().unwrap_or_default();
     let (mut partitions, mut updates) = (Vec::new(), Vec::new());
     for (partition, mut replica) in recovered.replicas {
         if is_damaged(replica.id) {
@@ -76,6 +69,10 @@ pub fn salvage_replicas(
         updates.push(build_update(partition, &replica));
     }
     updates.sort_by_key(|update| update.replica);
+    if !recovered.superseded.is_empty() {
+        // Release 0.3.0 cannot read their records, and must refuse the directory.
+        recovered.versions.prepared = recovered.versions.prepared.max(FeatureVersion::V1);
+    }
     // The old log has records of the discarded replicas, so the catalog takes over the entries of the others.
     let (_, log_position) = Log::create(storage.disk, settings.log, seed, recovered.log_position)?;
     let store_record = StoreRecord {
@@ -96,6 +93,57 @@ pub fn salvage_replicas(
     };
     checkpoint.write_to(storage.engine, model.apply_payloads, &JobProgress::default())?;
     Ok(partitions)
+}
+
+/// Reads the replicas that have a current catalog record, and supersedes all other keys and entries. Also returns the
+/// highest replica id.
+fn recover_catalog(
+    storage: Storage<'_>,
+    lost_tables: &dyn LostTables,
+) -> StorageResult<(RecoveredStore, ReplicaId)> {
+    let mut entries = UnlistedEntries::default();
+    let mut recovered = match restore_catalog(storage, lost_tables, &mut entries)? {
+        true => read_incomplete_store(storage)?,
+        false => read_outdated_store(storage)?,
+    };
+    let mut has_unlisted_entries =
+        lost_tables.overlaps_range(&(REPLICA_KEY_PREFIX.to_vec()..[STORE_KEY, &[0]].concat()));
+    if recovered.versions.active < FeatureVersion::V1 {
+        // The managers would not know which slots a replica lacks.
+        let is_damaged = |_: &_, replica: &mut RecoveredReplica| {
+            lost_tables.overlaps_range(&get_replica_range(replica.id))
+        };
+        for (partition, RecoveredReplica { log, .. }) in recovered.replicas.extract_if(.., is_damaged) {
+            let range = log.get_range(log.get_base().version, log.get_last().version);
+            range.iter_entries().for_each(|(entry, payload)| entries.insert_entry(partition, entry, payload));
+            has_unlisted_entries = true;
+        }
+    }
+    if has_unlisted_entries {
+        entries.insert_log(storage.disk, |partition| recovered.replicas.contains_key(&partition))?;
+    }
+    let superseded_ids = recovered.superseded.iter().map(|update| update.replica.id);
+    let ids = recovered.replicas.values().map(|replica| replica.id).chain(superseded_ids);
+    let ids: BTreeSet<_> = ids.chain(recovered.retired.iter().copied()).collect();
+    let mut unlisted = find_unlisted_replicas(storage.engine, |id| ids.contains(&id))?;
+    let mut last_id = unlisted.iter().map(|replica| replica.id).chain(ids).max().unwrap_or_default();
+    unlisted.extend(entries.write_logs(storage.engine, &mut last_id)?);
+    let build_update = |replica| SupersededUpdate { replica, entries: EntryRange::default() };
+    recovered.superseded.extend(unlisted.into_iter().map(build_update));
+    Ok((recovered, last_id))
+}
+
+/// Returns a store without replicas, with what an outdated store record and the log directory tell about it.
+fn read_outdated_store(storage: Storage<'_>) -> StorageResult<RecoveredStore> {
+    let mut recovered = RecoveredStore::default();
+    recovered.map = StoredMap::read_from(storage.engine)?;
+    recovered.store = read_store_marker(storage.disk)?;
+    if let Some(value) = storage.engine.get_value(STORE_KEY)? {
+        let (record, extensions): (StoreRecord, _) = decode_record(&value)?;
+        (recovered.store, recovered.cluster) = (Some(record.store), record.cluster);
+        recovered.versions = ClusterVersions::read_from(&extensions).unwrap_or_default();
+    }
+    Ok(recovered)
 }
 
 /// Removes the doubtful keys from `replica`, and describes them unless there are none. `unused_id` has no keys.
@@ -155,14 +203,16 @@ fn build_update(partition: PartitionId, replica: &RecoveredReplica) -> ReplicaUp
     }
 }
 
-/// Replaces each catalog record that may be outdated with that of the copy, or else deletes it. Returns false, and changes
-/// nothing, if that leaves no store record.
-fn restore_catalog(storage: Storage<'_>, lost_tables: &dyn LostTables) -> StorageResult<bool> {
+/// Replaces each catalog record that may be outdated with that of the copy, or else moves its entries to `entries` and deletes
+/// it. Returns false if the store record may be outdated. It then stays, and no replica record does.
+fn restore_catalog(
+    storage: Storage<'_>,
+    lost_tables: &dyn LostTables,
+    entries: &mut UnlistedEntries,
+) -> StorageResult<bool> {
     let copy = read_catalog_copy(storage.disk)?.unwrap_or_default();
     let is_store_record_lost = lost_tables.may_hold_latest_value(STORE_KEY)?;
-    if is_store_record_lost && copy.is_empty() {
-        return Ok(false);
-    }
+    let is_catalog_lost = is_store_record_lost && copy.is_empty();
     let stored_record = storage.engine.get_value(STORE_KEY)?;
     let is_copy_current = copy.last().map(|(_, value)| value.as_slice()) == stored_record.as_deref();
     let mut records: BTreeMap<_, _> = BTreeMap::new();
@@ -177,22 +227,12 @@ fn restore_catalog(storage: Storage<'_>, lost_tables: &dyn LostTables) -> Storag
     }
     let mut batch = WriteBatch::default();
     for (key, value) in records {
-        if lost_tables.may_hold_latest_value(&key)? {
+        if is_catalog_lost || lost_tables.may_hold_latest_value(&key)? {
+            if value.is_none() {
+                storage.engine.get_value(&key)?.map(|value| entries.insert_tail(&value)).transpose()?;
+            }
             batch.push_operation(&[&key], value);
         }
     }
-    storage.engine.write_batch(&batch).map(|()| true)
-}
-
-/// Deletes the keys between the replicas `ids`, which are sorted. A new replica may get the id of one whose record is lost.
-fn delete_other_replicas(engine: &dyn Engine, ids: &[ReplicaId]) -> StorageResult<()> {
-    let (mut start, mut batch) = (get_replica_range(ReplicaId(0)).start, WriteBatch::default());
-    for replica in ids.iter().copied().chain([ReplicaId(u64::MAX)]) {
-        let range = get_replica_range(replica);
-        if start < range.start {
-            batch.delete_range(start..range.start);
-        }
-        start = range.end;
-    }
-    engine.write_batch(&batch)
+    storage.engine.write_batch(&batch).map(|()| !is_catalog_lost)
 }

@@ -5,6 +5,7 @@
 //! | `VERSION partition` | The commit version, read under the lease |
 //! | `OPEN partition min_version` | `[id, version]` of an engine snapshot, or `TRYAGAIN` until a checkpoint covers `min_version` |
 //! | `OPEN-SUPERSEDED store replica` | Like `OPEN`, for a superseded replica of this server |
+//! | `OPEN-DETAILS store replica` | Like `OPEN-SUPERSEDED`, for the JSON lines of [`export_details`] |
 //! | `DISCARD-SUPERSEDED store replica` | 1 until a checkpoint has deleted that replica, and then 0 |
 //! | `READ id chunk_index` | `[commands, CRC32C, key count so far, is_last]` |
 //! | `TOUCH id` | 1 after restarting the export's idle timeout, or 0 if it is not open |
@@ -15,7 +16,7 @@
 use std::collections::BTreeMap;
 
 use rushkv_resp::{Protocol, ReplyWriter};
-use rushkv_store::{ExportCursor, export_log};
+use rushkv_store::{ExportCursor, export_details, export_log};
 use rushkv_types::driver::{Host, JobLane};
 use rushkv_types::storage::{Engine, SnapshotId, Storage, StorageError, StorageResult};
 use rushkv_types::superseded::SupersededReplica;
@@ -53,8 +54,9 @@ pub(crate) struct Export {
 
 enum ExportSource {
     Data(ExportCursor),
-    UnreadLog(ReplicaId),
-    /// The commands of a log, and the length of those that have been sent.
+    UnreadLog(SupersededReplica),
+    UnreadDetails(SupersededReplica),
+    /// The commands of a log or the lines of details, and the length of those that have been sent.
     Log {
         commands: Vec<u8>,
         offset: usize,
@@ -71,6 +73,14 @@ impl ExportSource {
                 *self = Self::Log { commands, offset: 0, key_count };
                 self.read_chunk(engine, snapshot)
             }
+            Self::UnreadDetails(replica) => {
+                *self = Self::Log {
+                    commands: export_details(engine, *replica, snapshot)?,
+                    offset: 0,
+                    key_count: 0,
+                };
+                self.read_chunk(engine, snapshot)
+            }
             Self::Log { commands, offset, .. } => {
                 let start = std::mem::replace(offset, commands.len().min(*offset + CHUNK_BYTES));
                 Ok(commands[start..*offset].to_vec())
@@ -81,7 +91,7 @@ impl ExportSource {
     fn get_key_count(&self) -> u64 {
         match self {
             Self::Data(cursor) => cursor.get_key_count(),
-            Self::UnreadLog(_) => 0,
+            Self::UnreadLog(_) | Self::UnreadDetails(_) => 0,
             Self::Log { key_count, .. } => *key_count,
         }
     }
@@ -89,7 +99,7 @@ impl ExportSource {
     fn is_finished(&self) -> bool {
         match self {
             Self::Data(cursor) => cursor.is_finished(),
-            Self::UnreadLog(_) => false,
+            Self::UnreadLog(_) | Self::UnreadDetails(_) => false,
             Self::Log { commands, offset, .. } => *offset == commands.len(),
         }
     }
@@ -98,7 +108,7 @@ impl ExportSource {
 /// The output of an export's job.
 pub(crate) enum ExportCompletion {
     Opened { origin: Origin, partition: PartitionId, replica: ReplicaId, snapshot: SnapshotId },
-    SupersededOpened { origin: Origin, replica: SupersededReplica, snapshot: SnapshotId },
+    SupersededOpened { origin: Origin, replica: SupersededReplica, is_details: bool, snapshot: SnapshotId },
     ChunkRead { origin: Origin, export: Export, reply: StorageResult<Vec<u8>> },
     Closed,
 }
@@ -174,7 +184,7 @@ pub(crate) fn run_export(server: &mut Server, call: &mut Invocation<'_>) -> Comm
             server.get_caller(call).barrier = Barrier::EarlierReplies;
             return Ok(());
         }
-        (subcommand @ ("open-superseded" | "discard-superseded"), [store, replica]) => {
+        (subcommand @ ("open-superseded" | "open-details" | "discard-superseded"), [store, replica]) => {
             let (own_store, id) = (server.replicator.get_member().store, ReplicaId(parse_unsigned(replica)?));
             if *store != own_store.to_string().as_bytes() {
                 return Err(format!(
@@ -187,7 +197,7 @@ pub(crate) fn run_export(server: &mut Server, call: &mut Invocation<'_>) -> Comm
                 call.writer.write_integer(server.replicator.discard_superseded(id).into());
                 return Ok(());
             }
-            server.open_superseded_export(call.host, origin, id)?;
+            server.open_superseded_export(call.host, origin, id, subcommand == "open-details")?;
             server.get_caller(call).barrier = Barrier::EarlierReplies;
             return Ok(());
         }
@@ -201,6 +211,7 @@ pub(crate) fn run_export(server: &mut Server, call: &mut Invocation<'_>) -> Comm
             return Err(call.create_subcommand_error(&[
                 "discard-superseded",
                 "open",
+                "open-details",
                 "open-superseded",
                 "read",
                 "touch",
@@ -266,6 +277,7 @@ impl Server {
         host: &mut dyn Host,
         origin: Origin,
         id: ReplicaId,
+        is_details: bool,
     ) -> CommandResult {
         let replica = self.replicator.find_superseded(id).ok_or_else(|| describe_missing_replica(id))?;
         if self.exports.is_full() {
@@ -273,7 +285,12 @@ impl Server {
         }
         let origin = self.defer_reply(origin);
         self.exports.submit_job(host, JobLane::EngineWrite, move |storage| {
-            ExportCompletion::SupersededOpened { origin, replica, snapshot: storage.engine.open_snapshot() }
+            ExportCompletion::SupersededOpened {
+                origin,
+                replica,
+                is_details,
+                snapshot: storage.engine.open_snapshot(),
+            }
         });
         Ok(())
     }
@@ -336,14 +353,15 @@ impl Server {
                     version,
                 );
             }
-            ExportCompletion::SupersededOpened { origin, replica, snapshot } => {
+            ExportCompletion::SupersededOpened { origin, replica, is_details, snapshot } => {
                 // This lane completes in order, so the snapshot has the replica if no checkpoint has deleted it yet.
                 if self.replicator.find_superseded(replica.id).is_none() {
                     self.exports.close_snapshot(host, snapshot);
                     return self.send_error(host, origin, describe_missing_replica(replica.id));
                 }
                 let source = match replica.log_start {
-                    Some(_) => ExportSource::UnreadLog(replica.id),
+                    _ if is_details => ExportSource::UnreadDetails(replica),
+                    Some(_) => ExportSource::UnreadLog(replica),
                     None => {
                         let mut cursor = ExportCursor::new(replica.id, snapshot);
                         // A replica whose digest differs may be as inconsistent as one that has lost a table.

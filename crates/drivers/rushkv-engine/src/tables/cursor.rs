@@ -11,7 +11,7 @@ use super::key_index::KeyIndex;
 use super::table::{Access, BlockIndex, OpenTable, Table};
 
 const DELETION_TYPE: u8 = 0;
-const VALUE_TYPE: u8 = 1;
+pub(super) const VALUE_TYPE: u8 = 1;
 
 /// Tables that do not overlap, by their largest key: a level, or one table of level 0.
 pub(super) type Run = KeyIndex<Arc<Table>>;

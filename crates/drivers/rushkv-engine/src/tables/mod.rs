@@ -10,6 +10,7 @@ mod block;
 mod cursor;
 mod filter;
 mod fuzzing;
+mod intact_blocks;
 mod key_index;
 mod table;
 
@@ -24,7 +25,8 @@ use self::block::ReadMode;
 pub(super) use self::block::{FORMAT_VERSION, read_format_version};
 use self::cursor::{Run, merge_runs};
 pub use self::fuzzing::TableFuzzer;
-pub(super) use self::table::{Deletions, read_deletions};
+pub(super) use self::intact_blocks::IntactBlocks;
+pub(super) use self::table::{Deletions, merge_ranges, read_deletions};
 use self::table::{MetadataBudget, Table};
 use super::descriptors::{DescriptorLimits, DescriptorPool};
 use super::lock_mutex;

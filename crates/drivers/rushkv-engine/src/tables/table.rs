@@ -179,7 +179,11 @@ pub(super) struct OpenTable {
 }
 
 /// Calls `visit` at each entry of a block.
-fn visit_block(file: &BlockFile, handle: BlockHandle, mut visit: impl FnMut(&BlockCursor)) -> Option<()> {
+pub(super) fn visit_block(
+    file: &BlockFile,
+    handle: BlockHandle,
+    mut visit: impl FnMut(&BlockCursor),
+) -> Option<()> {
     let mut cursor = BlockCursor::new(file.read_block(handle, &mut ReadMode::Blocking)?)?;
     while cursor.advance_entry()? {
         visit(&cursor);
@@ -200,6 +204,11 @@ fn read_deleted_ranges(file: &BlockFile, handle: BlockHandle) -> Option<Vec<Rang
     visit_block(file, handle, |entry| {
         ranges.push(entry.get_user_key().to_vec()..entry.get_value().to_vec())
     })?;
+    Some(merge_ranges(ranges))
+}
+
+/// Returns the union of `ranges` as sorted and disjoint ranges.
+pub(crate) fn merge_ranges(mut ranges: Vec<Range<Vec<u8>>>) -> Vec<Range<Vec<u8>>> {
     ranges.sort_by(|a, b| a.start.cmp(&b.start));
     ranges.dedup_by(|later, kept| {
         let is_overlapping = later.start <= kept.end;
@@ -208,18 +217,18 @@ fn read_deleted_ranges(file: &BlockFile, handle: BlockHandle) -> Option<Vec<Rang
         }
         is_overlapping
     });
-    Some(ranges)
+    ranges
 }
 
 /// A file, with the handles of its metadata blocks and its properties by name.
-struct TableDescription {
-    file: BlockFile,
+pub(super) struct TableDescription {
+    pub file: BlockFile,
     blocks: HashMap<String, Vec<u8>>,
     properties: HashMap<String, Vec<u8>>,
 }
 
 impl TableDescription {
-    fn read_from(path: &Path, uses_direct_io: bool) -> Option<Self> {
+    pub fn read_from(path: &Path, uses_direct_io: bool) -> Option<Self> {
         let (file, handle) = BlockFile::open(path, uses_direct_io)?;
         let mut description = Self { blocks: read_names(&file, handle)?, file, properties: HashMap::new() };
         description.properties =
@@ -227,8 +236,27 @@ impl TableDescription {
         Some(description)
     }
 
-    fn find_handle(&self, name: &str) -> Option<BlockHandle> {
+    pub fn find_handle(&self, name: &str) -> Option<BlockHandle> {
         BlockHandle::take_handle(&mut self.blocks.get(name)?.as_slice())
+    }
+
+    /// Returns the handles of a partitioned and of a whole filter.
+    pub fn find_filter_handles(&self) -> [Option<BlockHandle>; 2] {
+        ["partitionedfilter", "fullfilter"]
+            .map(|kind| self.find_handle(&format!("{kind}.rocksdb.BuiltinBloomFilter")))
+    }
+
+    fn has_property(&self, name: &str, expected: &[u8]) -> bool {
+        self.properties.get(name).is_some_and(|value| value == expected)
+    }
+
+    pub fn has_index_type(&self, number: u32) -> bool {
+        self.has_property("rocksdb.block.based.table.index.type", &number.to_le_bytes())
+    }
+
+    /// See [`OpenTable::suffix_bytes`].
+    pub fn get_suffix_bytes(&self) -> usize {
+        if self.has_property("rocksdb.index.key.is.user.key", &[1]) { 0 } else { KEY_SUFFIX_BYTES }
     }
 
     fn find_number(&self, property: &str) -> Option<usize> {
@@ -261,18 +289,14 @@ impl OpenTable {
     fn open(table: &Table) -> Option<Self> {
         let _permit = table.budget.descriptors.acquire_permit()?;
         let description = TableDescription::read_from(&table.path, table.uses_direct_io)?;
-        let TableDescription { file, blocks, properties } = &description;
+        let TableDescription { file, blocks, .. } = &description;
         let find_handle = |name: &str| description.find_handle(name);
         let read_block = |handle| file.read_block(handle, &mut ReadMode::Blocking);
         let index_entry_bytes = description.find_number("rocksdb.index.size")?
             / description.find_number("rocksdb.num.data.blocks")?.max(1);
-        let has_property =
-            |name: &str, expected: &[u8]| properties.get(name).is_some_and(|value| value == expected);
-        let has_index_type =
-            |number: u32| has_property("rocksdb.block.based.table.index.type", &number.to_le_bytes());
-        let is_supported = (has_index_type(0) || has_index_type(2))
-            && has_property("rocksdb.index.value.is.delta.encoded", &[1])
-            && has_property(
+        let is_supported = (description.has_index_type(0) || description.has_index_type(2))
+            && description.has_property("rocksdb.index.value.is.delta.encoded", &[1])
+            && description.has_property(
                 "rocksdb.prefix.extractor.name",
                 format!("rocksdb.FixedPrefix.{OBJECT_PREFIX_BYTES}").as_bytes(),
             )
@@ -281,16 +305,13 @@ impl OpenTable {
         if !is_supported {
             return None;
         }
-        let suffix_bytes =
-            if has_property("rocksdb.index.key.is.user.key", &[1]) { 0 } else { KEY_SUFFIX_BYTES };
+        let suffix_bytes = description.get_suffix_bytes();
         let index = Directory::decode_block(
             &read_block(find_handle("rocksdb.index")?)?,
             suffix_bytes,
-            has_index_type(2),
+            description.has_index_type(2),
         )?;
-        let filter = match ["partitionedfilter", "fullfilter"]
-            .map(|kind| find_handle(&format!("{kind}.rocksdb.BuiltinBloomFilter")))
-        {
+        let filter = match description.find_filter_handles() {
             [Some(handle), _] => Directory::decode_block(&read_block(handle)?, suffix_bytes, true)?,
             [None, Some(handle)] => Directory::decode_block(&read_block(handle)?, suffix_bytes, false)?,
             [None, None] => Directory::Whole(Filter::default()),

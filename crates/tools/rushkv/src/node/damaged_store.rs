@@ -10,7 +10,7 @@ use rushkv_replication::{
     has_marker, remove_catalog_copy, salvage_replicas,
 };
 use rushkv_runtime::{FileDisk, generate_random_bytes};
-use rushkv_store::{apply_payloads, remove_damaged_slots};
+use rushkv_store::{apply_payloads, decode_version, remove_damaged_slots};
 use rushkv_types::storage::{Disk, Storage, StorageError, StorageResult};
 
 /// Empties the store if the managers have released it. The marker goes last, so an interrupted call is repeated.
@@ -35,7 +35,7 @@ pub(super) fn empty_released_store(disk: &FileDisk, engine_path: &Path) -> anyho
     Ok(disk.sync_directory()?)
 }
 
-/// Removes the slots of missing and truncated tables, if an operator has asked for it. If the damage prevents that,
+/// Removes the slots of damaged tables, if an operator has asked for it. If the damage prevents that,
 /// the store returns to its quarantine unchanged.
 pub(super) fn salvage_store(
     disk: &FileDisk,
@@ -47,7 +47,7 @@ pub(super) fn salvage_store(
         return Ok(());
     }
     let seed = u64::from_le_bytes(generate_random_bytes());
-    let result = remove_lost_tables(engine_path, engine_settings, |engine, lost_tables| {
+    let result = remove_lost_tables(engine_path, engine_settings, decode_version, |engine, lost_tables| {
         let model = DataModel { apply_payloads, remove_damaged_slots };
         let partitions = salvage_replicas(settings, model, Storage { disk, engine }, lost_tables, seed)?;
         let partitions = partitions.iter().map(ToString::to_string).collect::<Vec<_>>().join(",");
