@@ -44,8 +44,18 @@ The first design delayed three changes: adding a store, removing one, and a conf
 The cost is availability when half of the servers are absent. Before the simulator knew the rule, about 50 of 2,000 swarm seeds failed: all managers restarted while half of three to six
 servers had empty disks or were down (simulated). Counting empty disks would let two former members serve silently, so these runs now need a rebuild.
 
-One gap remains. A failover does not wait for the servers, so managers that are rolled back can miss it if fewer than half had stored it and all of those are down.
-A replaced member that has kept running can then take over. Closing it would stop every partition with one surviving member after each restart of the managers.
+A failover does not wait for the servers, so managers that are rolled back can miss it if fewer than half had stored it and all of those are down.
+A replaced member that had kept running then took over, and the manager confirmed its outdated reads.
+
+| Option | Outcome |
+|---|---|
+| The failover waits for half of the servers | One more round trip and sync in each failover, and none while half are down |
+| The restarted managers wait for all servers | An operator after each power loss that kills a server |
+| **Each partition waits for two of its members** | Chosen. Whatever has committed did so on all members but one, so one of any two has stored it. A restart costs two more commits |
+
+The pending partitions are replicated state: as soft state, a change of leader would either forget them or stop every partition with one survivor. A member counts only once it has
+applied a revision of the restarted managers, because a report alone leaves it free to accept a delayed delta of the lost history. A removal is no override, since it may predate the rollback.
+The cost: a partition with one surviving member needs `admin recover` after a restart of all managers, as one with a single restarted log already does.
 
 The commit floor gains nothing from the stored map: while the managers are down, only the members know of a commit.
 

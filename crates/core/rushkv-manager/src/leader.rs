@@ -358,6 +358,7 @@ impl Leader {
             link_results: self.liveness.link_checks.results.clone(),
             registration_warnings: self.client_addresses.list_warnings(&state, now),
             history_warnings: self.history.list_warnings(consensus, &self.liveness, now),
+            unwitnessed_partitions: self.history.witnesses.list_unwitnessed_partitions(&state),
             follower_warnings: self.follower_checks.list_warnings(consensus, now),
             version_reports: self.upgrade.collect_reports(consensus, now).clone(),
             is_complete: self.liveness.get_listening_duration(now) >= self.absence_timeout,

@@ -64,6 +64,16 @@ impl Manager {
         self.consensus.get_state().has_unstable_departure(partition)
     }
 
+    /// Returns the first revision after the latest restart of all managers, or 0.
+    pub fn get_restart_revision(&self) -> u64 {
+        self.consensus.get_state().witnesses.restart_revision
+    }
+
+    /// Returns whether `partition` has not had two witnesses since the latest restart of all managers.
+    pub fn lacks_witnesses(&self, partition: PartitionId) -> bool {
+        self.consensus.get_state().lacks_witnesses(partition)
+    }
+
     /// Returns the servers of which half must store the map.
     pub fn list_established_stores(&self) -> Vec<StoreId> {
         self.consensus.get_state().iter_established_stores().collect()
@@ -138,8 +148,9 @@ impl Manager {
         let may_lead =
             self.consensus.get_state().is_formed && !self.leaderless.is_behind_servers(&self.consensus);
         let term = self.consensus.get_leader_term();
-        let term =
-            term.filter(|_| may_lead && self.leaderless.history.verify_history(&mut self.consensus, now));
+        let term = term.filter(|&term| {
+            may_lead && self.leaderless.history.verify_history(host, &mut self.consensus, term, now)
+        });
         let state = self.consensus.get_state();
         if term != self.leader.as_ref().map(|leader| leader.term) {
             if self.leader.is_some() {

@@ -58,6 +58,14 @@ pub struct Evidence {
 
 /// Decides whether and how `partition` can be recovered without data loss.
 pub fn assess_partition(view: &ClusterView, partition: PartitionId) -> Assessment {
+    if find_unwitnessed_member(view, partition).is_some() {
+        let mut evidence = Evidence::default();
+        let stores = view.state.map.partitions[partition].iter_members().map(|member| member.store);
+        evidence.silent_stores.extend(stores.filter(|&store| {
+            !view.stores[&store].is_up && view.state.map.get_current_member(store).is_some()
+        }));
+        return Assessment::Blocked(evidence);
+    }
     let configuration = &view.state.map.partitions[partition];
     // A log replica takes over by itself too, but then needs a store that has the earlier data.
     let has_log_primary = configuration.log_replicas.contains(&configuration.primary.store)
@@ -90,6 +98,15 @@ pub fn assess_partition(view: &ClusterView, partition: PartitionId) -> Assessmen
     }
 }
 
+/// Returns the verified member of `partition` that would take over, if a second member had followed the restarted managers.
+pub fn find_unwitnessed_member(view: &ClusterView, partition: PartitionId) -> Option<Member> {
+    if !view.is_complete || !view.unwitnessed_partitions.contains(&partition) {
+        return None;
+    }
+    let mut members = view.state.map.partitions[partition].iter_members();
+    members.find(|&member| view.is_working_member(member) && view.stores[&member.store].is_up)
+}
+
 fn assess_witnesses(view: &ClusterView, partition: PartitionId, find_position: FindPosition) -> Assessment {
     let map = &view.state.map;
     let configuration = &map.partitions[partition];
@@ -99,8 +116,10 @@ fn assess_witnesses(view: &ClusterView, partition: PartitionId, find_position: F
             evidence.gone_stores.push(member.store);
             continue;
         };
+        let is_recent =
+            view.stores[&member.store].positions_revision >= Some(view.state.witnesses.restart_revision);
         match find_position(&view.stores[&member.store], partition) {
-            Some(position) if position.epoch == configuration.epoch && current != member => {
+            Some(position) if position.epoch == configuration.epoch && current != member && is_recent => {
                 witnesses.push((current, position));
                 evidence.damaged_stores.extend(position.is_damaged.then_some(member.store));
             }
@@ -150,6 +169,11 @@ pub fn plan_data_loss(view: &ClusterView, partitions: &[PartitionId]) -> Vec<For
     let mut assigned_counts: BTreeMap<Member, u32> = members.map(|member| (member, 0)).collect();
     let plans = partitions.iter().filter_map(|&partition| {
         let configuration = &map.partitions[partition];
+        if let Some(primary) = find_unwitnessed_member(view, partition) {
+            let last_entry = view.state.get_commit_floor(partition);
+            let recovery = Recovery { partition, base_epoch: configuration.epoch, primary, last_entry };
+            return Some(ForcedRecovery { recovery, full_copy: None });
+        }
         let candidates =
             view.iter_positions(partition, StoreView::find_position).map(|(member, position)| {
                 let full_copy = find_full_copy(view, member.store, partition, StoreView::find_position);
@@ -242,6 +266,10 @@ pub fn check_faulty_stores(view: &ClusterView, recovery: &Recovery) -> Result<()
 pub fn check_latest_log(view: &ClusterView, recovery: &Recovery) -> Result<(), String> {
     let (map, partition) = (&view.state.map, recovery.partition);
     check_faulty_stores(view, recovery)?;
+    // That member has the latest log of its history, and reports no position.
+    if find_unwitnessed_member(view, partition).is_some() {
+        return Ok(());
+    }
     for record in map.stores.values().filter(|record| map.is_current(record.member)) {
         let (store, address) = (&view.stores[&record.member.store], &record.info.client_address);
         let is_outdated = |revision| revision < view.state.get_partition_revision(partition);

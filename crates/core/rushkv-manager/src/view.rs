@@ -43,6 +43,8 @@ pub struct ClusterView {
     pub registration_warnings: Vec<String>,
     /// The servers of another history, and those that a change of members waits for.
     pub history_warnings: Vec<String>,
+    /// The partitions that lack two witnesses of the latest restart of all managers.
+    pub unwitnessed_partitions: BTreeSet<PartitionId>,
     /// The broken links that a successor of this leader would need.
     pub follower_warnings: Vec<String>,
     /// The leader has listened long enough for silence to mean absence.

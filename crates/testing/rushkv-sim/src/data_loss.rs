@@ -69,7 +69,7 @@ impl Simulation {
 
     /// Previews the recovery of `partitions`, and confirms it. The silent servers that prevent it are removed for its
     /// duration, so they return with their disks.
-    pub(crate) fn force_recovery(
+    pub fn force_recovery(
         &mut self,
         partitions: Vec<PartitionId>,
     ) -> Result<Result<AdminReply, String>, Violation> {
@@ -84,7 +84,10 @@ impl Simulation {
             result = self.execute_admin_request(&preview)?;
         }
         if let Ok(AdminReply::Recovery { plan: Some(plan), .. }) = result {
-            partitions.iter().for_each(|&partition| self.record_held_writes(partition));
+            for &partition in &partitions {
+                self.record_held_writes(partition);
+                self.oracles.record_forced_recovery(partition);
+            }
             result = self.execute_admin_request(&AdminRequest::ConfirmRecovery { partitions, plan })?;
         }
         for server in removed_servers {

@@ -18,7 +18,8 @@ use crate::client_addresses::list_address_conflicts;
 use crate::leader::HEARTBEAT_WINDOW;
 use crate::liveness::StoreView;
 use crate::recovery::{
-    Assessment, Evidence, assess_partition, check_faulty_stores, list_lost_slots, plan_data_loss,
+    Assessment, Evidence, assess_partition, check_faulty_stores, find_unwitnessed_member, list_lost_slots,
+    plan_data_loss,
 };
 use crate::state::ForcedRecovery;
 use crate::view::ClusterView;
@@ -368,6 +369,15 @@ fn describe_forced_recovery(
     plan: Option<ForcedRecovery>,
     evidence: &Evidence,
 ) -> (String, String) {
+    if let Some(member) = find_unwitnessed_member(view, partition) {
+        let address = view.state.get_address(member.store);
+        return (
+            format!(
+                "all managers have restarted, and no second member confirms that {address} was not replaced before"
+            ),
+            "loses acknowledged writes if the managers' disks are old".to_owned(),
+        );
+    }
     let last_entry = plan.map_or_else(EntryId::default, |plan| plan.recovery.last_entry);
     let discarded_logs = view
         .iter_positions(partition, StoreView::find_position)

@@ -2,10 +2,11 @@
 //!
 //! A server's point that the managers lack shows that some disks were rolled back. [`verification`] stops restarted
 //! managers for such a point. Once they have passed it, their history holds, and [`monitor`] excludes the server instead.
-//! `state::history` has the rule that makes the verification sufficient.
+//! `state::history` and `state::witnesses` have the rules that make the verification sufficient.
 
 mod monitor;
 mod verification;
+mod witnesses;
 
 pub use monitor::HistoryMonitor;
 use rushkv_types::control::{ManagerRequest, ToManager};

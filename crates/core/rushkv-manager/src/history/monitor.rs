@@ -7,6 +7,7 @@ use rushkv_types::driver::{FrameLane, Host};
 use rushkv_types::history::HistoryPoint;
 use rushkv_types::{Address, Duration, Instant, Member, StoreId};
 
+use super::witnesses::Witnesses;
 use super::{MAX_REPORT_COUNT, find_report, join_addresses};
 use crate::consensus::Consensus;
 use crate::leader::encode_server_frame;
@@ -32,6 +33,7 @@ struct Fork {
 /// The servers' reports to one leader.
 #[derive(Default)]
 pub struct HistoryMonitor {
+    pub witnesses: Witnesses,
     forks: BTreeMap<StoreId, Fork>,
     next_reply_at: Instant,
     stored_revisions: BTreeMap<StoreId, u64>,
@@ -58,14 +60,17 @@ impl HistoryMonitor {
         let Some(report) = find_report(message) else {
             return match &message.request {
                 ManagerRequest::Admin { .. } => true,
-                ManagerRequest::Confirmation { extensions, .. } => extensions
-                    .get()
-                    .is_ok_and(|point| point.is_none_or(|point| state.map.contains_point(point))),
+                ManagerRequest::Confirmation { extensions, .. } => {
+                    let point = extensions.get();
+                    point.is_ok_and(|point| point.is_none_or(|point| state.map.contains_point(point)))
+                        && !state.may_be_replaced(message.sender)
+                }
                 _ => !self.forks.contains_key(&store),
             };
         };
         if state.map.contains_point(report.point) {
             self.forks.remove(&store);
+            self.witnesses.record_report(state, message.sender, report);
             let revision = report.stored_revision.min(report.point.revision);
             if state.map.stores.contains_key(&store)
                 && self.stored_revisions.insert(store, revision) != Some(revision)
@@ -110,6 +115,7 @@ impl HistoryMonitor {
         if consensus.get_state().map.history.is_empty() {
             consensus.label_term(host);
         }
+        self.witnesses.propose_partitions(host, consensus, now);
         self.advance_stable_revision(host, consensus, now);
     }
 

@@ -3,12 +3,13 @@
 use std::collections::BTreeMap;
 
 use rushkv_types::control::ToManager;
+use rushkv_types::driver::Host;
 use rushkv_types::history::HistoryReport;
 use rushkv_types::{Address, Duration, Instant, StoreId};
 
 use super::{MAX_REPORT_COUNT, find_report, join_addresses};
 use crate::consensus::Consensus;
-use crate::state::ClusterState;
+use crate::state::{ClusterState, Command};
 
 /// Each check visits every store.
 const CHECK_INTERVAL: Duration = Duration::from_millis(5);
@@ -19,6 +20,8 @@ pub struct HistoryVerification {
     /// The latest point of each store, and its peer address. It stays if the server stops.
     reports: BTreeMap<StoreId, (HistoryReport, Address)>,
     next_check_at: Instant,
+    /// The Raft term and the index at which this manager has proposed [`Command::RecordRestart`].
+    restart_entry: Option<(u64, u64)>,
 }
 
 impl HistoryVerification {
@@ -36,13 +39,32 @@ impl HistoryVerification {
         }
     }
 
-    /// Returns whether this manager, which Raft has elected, may act.
-    pub fn verify_history(&mut self, consensus: &mut Consensus, now: Instant) -> bool {
-        if !consensus.is_history_verified() && now >= self.next_check_at {
-            self.next_check_at = now + CHECK_INTERVAL;
-            if self.check_reports(consensus.get_state()).is_ok() {
-                consensus.record_history_verification();
+    /// Returns whether this manager, which Raft has elected in `term`, may act. Other managers adopt its verification, so
+    /// that follows the commit of the restart.
+    pub fn verify_history(
+        &mut self,
+        host: &mut dyn Host,
+        consensus: &mut Consensus,
+        term: u64,
+        now: Instant,
+    ) -> bool {
+        match self.restart_entry.filter(|entry| entry.0 == term) {
+            _ if consensus.is_history_verified() => {}
+            Some((_, index)) if index <= consensus.get_applied_index() => {
+                consensus.record_history_verification()
             }
+            None if now >= self.next_check_at => {
+                self.next_check_at = now + CHECK_INTERVAL;
+                match self.check_reports(consensus.get_state()) {
+                    Ok(()) if consensus.get_state().needs_server_quorum() => {
+                        let index = consensus.propose_command(host, &Command::RecordRestart);
+                        self.restart_entry = index.map(|index| (term, index));
+                    }
+                    Ok(()) => consensus.record_history_verification(),
+                    Err(_) => {}
+                }
+            }
+            _ => {}
         }
         if consensus.is_history_verified() {
             self.reports.clear();

@@ -13,10 +13,11 @@ impl ClusterState {
         self.map.find_configuration(partition).filter(|configuration| configuration.epoch == epoch)
     }
 
-    /// Returns the configuration that `proposal` would replace. Only a member can change it.
+    /// Returns the configuration that `proposal` would replace. Only a member can change it, and only once it has witnesses.
     pub fn get_proposal_base(&self, proposer: Member, proposal: &Proposal) -> Option<&Configuration> {
         let configuration = self.get_configuration_at(proposal.partition, proposal.base_epoch)?;
-        configuration.iter_members().any(|member| member == proposer).then_some(configuration)
+        let is_member = configuration.iter_members().any(|member| member == proposer);
+        (is_member && !self.lacks_witnesses(proposal.partition)).then_some(configuration)
     }
 
     /// Describes what `plan` keeps and what it may lose.
@@ -93,6 +94,8 @@ impl ClusterState {
         if !self.is_recovery_applicable(&recovery) {
             return;
         }
+        // The two logs that a recovery needs are witnesses.
+        self.witnesses.pending_partitions.remove(&recovery.partition);
         let mut next = self.appoint_primary(&recovery);
         self.add_recovery_points(&mut next, recovery.last_entry);
         self.counters.failovers += 1;
@@ -106,6 +109,9 @@ impl ClusterState {
     /// marks their logs as part of the abandoned history.
     pub(super) fn apply_data_loss(&mut self, plan: ForcedRecovery, effects: &mut Effects) {
         let recovery = plan.recovery;
+        if self.waive_witnesses(&recovery, effects) {
+            return;
+        }
         let mut next = self.appoint_primary(&recovery);
         next.backups.iter_mut().for_each(|backup| backup.incarnation = 0);
         self.add_recovery_points(&mut next, recovery.last_entry);

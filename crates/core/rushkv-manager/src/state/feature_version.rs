@@ -26,13 +26,18 @@ impl ClusterState {
         if !self.map.get_versions().has_extensible_storage() {
             return Extensions::default();
         }
-        self.map.collect_extensions().with(&StateExtensions(self.extensions.clone())).with(&self.history)
+        self.map
+            .collect_extensions()
+            .with(&StateExtensions(self.extensions.clone()))
+            .with(&self.history)
+            .with(&self.witnesses)
     }
 
     /// Completes a decoded state with the result of [`Self::collect_extensions`].
     pub fn restore_extensions(&mut self, extensions: &Extensions) -> Result<(), FrameError> {
         self.extensions = extensions.get::<StateExtensions>()?.unwrap_or_default().0;
         self.history = extensions.get()?.unwrap_or_default();
+        self.witnesses = extensions.get()?.unwrap_or_default();
         self.map.restore_extensions(extensions)
     }
 

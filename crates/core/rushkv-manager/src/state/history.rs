@@ -120,9 +120,14 @@ impl ClusterState {
     }
 
     fn await_revision(&mut self, revision: u64, effects: &mut Effects) {
+        self.announce_revision(revision, effects);
+        effects.event_names.push("manager_stable_revision_awaited");
+    }
+
+    /// Makes all servers store and report `revision` at once.
+    pub(super) fn announce_revision(&mut self, revision: u64, effects: &mut Effects) {
         self.map.extensions.set(&AwaitedRevision(revision));
         effects.has_awaited_revision = true;
-        effects.event_names.push("manager_stable_revision_awaited");
     }
 
     fn iter_leaving_stores(

@@ -14,6 +14,7 @@ mod rebuild;
 mod recovery_points;
 mod stores;
 mod superseded_counts;
+mod witnesses;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -30,6 +31,7 @@ use crate::admin::{AdminReply, Counters, encode_reply};
 use events::EventLog;
 use history::HistoryState;
 pub use managers::{LeavingManager, ManagerChange, ManagerId, ManagerRecord, Members, is_voter, iter_voters};
+use witnesses::WitnessState;
 
 /// The number of administrative replies kept for retransmitted requests.
 const MAX_ADMIN_REPLY_COUNT: usize = 64;
@@ -141,6 +143,13 @@ pub enum Command {
         member: Member,
         count: u32,
     },
+    /// All managers have restarted, so their disks may be old.
+    RecordRestart,
+    /// Two members of each of `partitions` have followed the restart at `restart_revision`.
+    RecordWitnesses {
+        restart_revision: u64,
+        partitions: Vec<PartitionId>,
+    },
 }
 
 /// What the leader must do after commands were applied.
@@ -193,6 +202,8 @@ pub struct ClusterState {
     admin_replies: VecDeque<(u64, String)>,
     #[serde(skip)]
     history: HistoryState,
+    #[serde(skip)]
+    pub witnesses: WitnessState,
     /// Stored and sent after the state, from feature version 1 on. See [`Self::collect_extensions`].
     #[serde(skip)]
     pub extensions: Extensions,
@@ -217,6 +228,10 @@ impl ClusterState {
         match command {
             Command::StartTerm { term_id } => self.start_term(term_id),
             Command::RecordStableRevision(revision) => self.record_stable_revision(revision),
+            Command::RecordRestart => self.record_restart(effects),
+            Command::RecordWitnesses { restart_revision, partitions } => {
+                self.record_witnesses(restart_revision, &partitions)
+            }
             Command::CountSuperseded { member, count } => self.record_superseded_count(member, count),
             Command::Register { store, info, boot_id, previous_incarnation } => {
                 self.register_store(store, info, boot_id, previous_incarnation, effects);

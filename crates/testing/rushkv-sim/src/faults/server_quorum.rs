@@ -1,6 +1,6 @@
 //! Decides whether the managers lack the servers that they need as witnesses of their history.
 
-use rushkv_types::{Configuration, PartitionId, StoreId};
+use rushkv_types::{Configuration, Member, PartitionId, StoreId};
 
 use super::{Injector, Scope};
 use crate::plan::{DataLoss, StopKind};
@@ -71,11 +71,29 @@ impl Injector {
                 && (lacks_half(manager.list_established_stores())
                     || lacks_half(cluster.map.iter_current_stores().collect()))
         });
-        (is_change_held || self.lacks_reporting_servers(scope))
+        (is_change_held || self.lacks_reporting_servers(scope) || self.lacks_witnesses(scope, partition))
             && cluster
                 .map
                 .find_configuration(partition)
                 .is_some_and(|configuration| !self.works_without_managers(scope, configuration))
+    }
+
+    /// Returns whether all managers have restarted, and fewer than two members of `partition` can follow them with an intact log.
+    fn lacks_witnesses(&self, scope: &Scope<'_>, partition: PartitionId) -> bool {
+        let cluster = &*scope.cluster;
+        let can_witness = |member: &Member| {
+            let machine = cluster.find_store(scope.world, member.store);
+            member.incarnation != 0
+                && self.can_answer_managers(scope, member.store)
+                && (machine.and_then(|machine| cluster.get_replicator(machine)))
+                    .is_none_or(|run| run.get_member() == *member || !run.build_history_report().is_damaged)
+        };
+        let mut managers = cluster.get_managers().filter_map(|machine| cluster.get_manager(machine));
+        !cluster.map.history.is_empty()
+            && (cluster.map.find_configuration(partition))
+                .is_some_and(|configuration| configuration.iter_members().filter(can_witness).count() < 2)
+            && (managers.clone().all(|manager| !manager.is_history_verified())
+                || managers.any(|manager| manager.is_leader() && manager.lacks_witnesses(partition)))
     }
 
     /// Returns whether all members run, know `configuration` and reach each other.

@@ -1,14 +1,15 @@
 //! Checks that no rollback of the managers could recover a partition from two former members.
 //!
 //! Restarted managers hear more than half of the servers. Before a second store leaves a partition, half of them must
-//! therefore have stored a map in which the first has left.
+//! therefore have stored a map in which the first has left. And after a restart of all managers, the members of a partition
+//! change only once two of them have followed the restarted managers.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 use rushkv_replication::Replicator;
 use rushkv_types::survey::LOST_HISTORY_INCREMENT;
-use rushkv_types::{ClusterMap, Configuration, PartitionId, StoreId};
+use rushkv_types::{ClusterMap, Configuration, Member, PartitionId, StoreId};
 
 /// The last observed map in which a store was a member.
 #[derive(Clone)]
@@ -22,6 +23,12 @@ pub(super) struct Departures {
     /// The highest revision that each store has synced.
     stored_revisions: BTreeMap<StoreId, u64>,
     former_members: BTreeMap<PartitionId, BTreeMap<StoreId, LastMembership>>,
+    /// The highest revision that each store has followed.
+    followed_revisions: BTreeMap<StoreId, u64>,
+    /// The first revision after the latest restart of all managers.
+    restart_revision: u64,
+    /// The partitions whose members have not changed since then, unless an operator has recovered them.
+    pub unchanged_partitions: BTreeSet<PartitionId>,
 }
 
 fn has_member(configuration: &Configuration, store: StoreId) -> bool {
@@ -33,6 +40,35 @@ impl Departures {
     pub fn record_server(&mut self, replicator: &Replicator) {
         let revision = self.stored_revisions.entry(replicator.get_member().store).or_default();
         *revision = replicator.build_history_report().stored_revision.max(*revision);
+        let revision = self.followed_revisions.entry(replicator.get_member().store).or_default();
+        *revision = replicator.get_map().revision.max(*revision);
+    }
+
+    /// Records the first revision after the latest restart of all managers of `map`.
+    pub fn record_restart(&mut self, map: &ClusterMap, restart_revision: u64) {
+        if restart_revision > self.restart_revision {
+            self.restart_revision = restart_revision;
+            self.unchanged_partitions = map.iter_partition_ids().collect();
+        }
+    }
+
+    fn check_witnesses(
+        &mut self,
+        old_map: &ClusterMap,
+        map: &ClusterMap,
+    ) -> Result<(), (PartitionId, String)> {
+        let has_changed = |&partition: &PartitionId| {
+            !old_map.partitions[partition].iter_members().eq(map.partitions[partition].iter_members())
+        };
+        for partition in self.unchanged_partitions.extract_if(.., has_changed) {
+            let is_witness =
+                |member: &Member| self.followed_revisions.get(&member.store) >= Some(&self.restart_revision);
+            if old_map.partitions[partition].iter_members().filter(is_witness).count() < 2 {
+                let message = "the members changed before two of them had followed the restarted managers";
+                return Err((partition, message.to_owned()));
+            }
+        }
+        Ok(())
     }
 
     /// Checks the change from `old_map` to `map`. The error names the partition.
@@ -43,8 +79,10 @@ impl Departures {
     ) -> Result<(), (PartitionId, String)> {
         if old_map.history.is_empty() || map.revision - old_map.revision >= LOST_HISTORY_INCREMENT {
             self.former_members.clear();
+            self.unchanged_partitions.clear();
             return Ok(());
         }
+        self.check_witnesses(old_map, map)?;
         let membership =
             LastMembership { revision: old_map.revision, servers: old_map.iter_current_stores().collect() };
         for ((partition, old), new) in old_map.iter_configurations().zip(&map.partitions) {

@@ -162,6 +162,11 @@ impl Oracles {
         copy
     }
 
+    /// Records that the operator forces the recovery of `partition`.
+    pub fn record_forced_recovery(&mut self, partition: PartitionId) {
+        self.departures.unchanged_partitions.remove(&partition);
+    }
+
     /// Returns the committed log of `partition`.
     pub fn list_commits(&self, partition: PartitionId) -> Vec<CommittedEntry> {
         self.partitions[partition].reference.entries.clone()
@@ -243,6 +248,8 @@ impl Oracles {
         (self.departures.check_change(&old_map, &cluster.map)).map_err(|(partition, message)| {
             Violation::new(ViolationKind::Configuration, Some(partition), message)
         })?;
+        let restart_revision = cluster.get_manager(machine).map_or(0, Manager::get_restart_revision);
+        self.departures.record_restart(&cluster.map, restart_revision);
         for (partition, configuration) in cluster.map.iter_configurations() {
             let old = old_map.find_configuration(partition);
             if old == Some(configuration) {

@@ -238,16 +238,59 @@ fn running_server_exits_when_verified_managers_lack_its_map() {
 }
 
 #[test]
-#[should_panic(expected = "the replaced primary serves")]
-fn known_issue_replaced_primary_returns_after_a_rollback_past_an_unstable_failover() {
+fn replaced_primary_does_not_serve_after_a_rollback_past_an_unstable_failover() {
     let mut script = roll_back_past_an_unstable_failover(600_000);
-    let primary = script
-        .simulation
-        .cluster
-        .get_servers()
+    let mut servers = script.simulation.cluster.get_servers();
+    let primary = servers
         .find(|&server| script.find_replica(server).is_some_and(|replica| replica.epoch == Epoch::FIRST));
     script.run_for(5_000);
-    let session = script.open_session(primary.unwrap());
-    let reply = script.execute_in_session(session, "GET {s}:key");
-    assert_ne!(reply, "null", "the replaced primary serves");
+    assert!(has_leader(&script));
+    for command in ["GET {s}:key", "SET {s}:key outdated"] {
+        let session = script.open_session(primary.unwrap());
+        let reply = script.execute_in_session(session, command);
+        assert!(reply.contains("TRYAGAIN") || reply.contains("TIMEDOUT"), "{command}: {reply}");
+    }
+}
+
+#[test]
+fn restarted_managers_need_no_operator_if_one_member_stays_down() {
+    for (index, is_total_power_loss) in [(0, false), (1, false), (0, true), (2, true)] {
+        let mut script = Script::start_cluster(1, use_five_servers);
+        assert_eq!(script.execute_command("SET {s}:key 1"), "OK");
+        script.inject_fault(&[script.get_members()[index]], POWER_LOSS, 600_000);
+        let servers = script.simulation.cluster.get_servers().filter(|_| is_total_power_loss);
+        script.inject_fault(&servers.chain(MANAGERS).collect::<Vec<_>>(), POWER_LOSS, 50);
+        assert_eq!(script.execute_command("INCR {s}:key"), "2");
+    }
+}
+
+#[test]
+fn single_member_takes_over_after_a_restart_of_all_managers_once_the_operator_confirms() {
+    let mut script = Script::start_cluster(1, use_five_servers);
+    assert_eq!(script.execute_command("SET {s}:key 1"), "OK");
+    let [primary, first, second] = script.get_members();
+    script.inject_fault(&[primary, first], POWER_LOSS, 600_000);
+    script.inject_fault(&MANAGERS, POWER_LOSS, 50);
+    script.wait_until(has_leader);
+    // A successor of the leader must know that the partition waits.
+    let is_leader = |machine: &Endpoint| script.simulation.cluster.get_manager(*machine).unwrap().is_leader();
+    let leader = MANAGERS.into_iter().find(is_leader).unwrap();
+    script.run_for(1_000);
+    script.inject_fault(&[leader], CRASH, 50);
+    script.assert_throughout(4_000, |script| script.get_primary() == primary);
+    let AdminReply::Status(status) = script.execute_admin_request(&AdminRequest::Status) else {
+        panic!("expected a status")
+    };
+    let problem = status.partitions[0].problem.as_ref().unwrap();
+    assert!(problem.contains("no second member") && problem.contains("admin recover"), "{problem}");
+    for machine in [primary, first] {
+        let server = script.simulation.world.machines[machine].client_address.clone();
+        script.execute_admin_request(&AdminRequest::Remove { server });
+    }
+    script.assert_throughout(1_000, |script| script.get_primary() == primary);
+    let partition = status.partitions[0].id;
+    let reply = script.simulation.force_recovery(vec![partition]).unwrap();
+    assert!(matches!(reply, Ok(AdminReply::Recovery { is_applied: true, .. })), "{reply:?}");
+    assert_eq!(script.execute_command("INCR {s}:key"), "2");
+    assert_eq!(script.get_primary(), second);
 }
