@@ -44,6 +44,14 @@ impl Server {
         !backups.is_empty() && backups.iter().all(|&backup| self.is_peer_silent(backup))
     }
 
+    /// Returns whether this server leads `partition`, and hears neither its backups nor a manager.
+    #[inline]
+    pub(crate) fn is_isolated_primary(&self, partition: PartitionId) -> bool {
+        self.topology.is_health_outdated(self.now)
+            && self.is_map_primary(partition)
+            && self.are_backups_silent(partition)
+    }
+
     /// Redirects a new request to a backup instead of holding it, if the managers and its partition's backups are silent.
     /// Returns whether it did. Some libraries reload the slot map only after a redirect or a failed connect.
     #[inline]
@@ -51,9 +59,7 @@ impl Server {
         let RequestHeader { origin, partition, slot, .. } = *header;
         let is_permitted = matches!(origin.destination, Destination::Next | Destination::Reserved(_))
             && origin.watch_role == WatchRole::None
-            && self.topology.is_health_outdated(self.now)
-            && self.is_map_primary(partition)
-            && self.are_backups_silent(partition)
+            && self.is_isolated_primary(partition)
             && !self.is_late(host, origin)
             && !self.follows_applied_write(origin);
         if !is_permitted {

@@ -7,6 +7,7 @@
 //! |---|---|
 //! | `pipelines` | What the server knows about the pipelines of a connection |
 //! | `policy` | The choice among forwarding, `MOVED` and an error |
+//! | `run_ends` | Finds the end of a pipeline of a library that repeats whole pipelines |
 //! | `sessions` | Executes the forwarded requests in order and exactly once, with the native client |
 //! | `transactions` | The form in which a transaction is forwarded |
 //! | `tunnel` | The connections of that client, as byte streams over frames |
@@ -17,6 +18,7 @@
 mod barrier;
 pub(crate) mod pipelines;
 mod policy;
+mod run_ends;
 mod sessions;
 mod transactions;
 pub(crate) mod tunnel;

@@ -4,15 +4,16 @@
 //!   such a pipeline never extends beyond a run.
 //! - A *burst* is the input up to a point at which the server has read and parsed all that has arrived. Its requests were in flight
 //!   together. A pipeline can extend beyond a burst if a TCP segment ends exactly with a request, and the next one is late.
-//! - So a burst is *open-ended* if its requests can have filled a segment, unless several such bursts in a row have arrived whole.
+//! - That matters for the libraries of [`RetryStyle`], whose pipelines continue until there is evidence of their end.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use rushkv_commands::Command;
-use rushkv_types::Slot;
 use rushkv_types::driver::{ConnectionId, Host};
+use rushkv_types::{Duration, Instant, Slot};
 
 use crate::Server;
+use crate::compat::stock_redirects::matches_library;
 use crate::executor::execution::Submission;
 use crate::executor::request::Destination;
 
@@ -20,10 +21,35 @@ use crate::executor::request::Destination;
 const FULL_READ_BYTES: usize = 16 << 10;
 /// A lower bound of the payload of a full TCP segment.
 const MIN_SEGMENT_BYTES: usize = 512;
-/// The number of consecutive long bursts of one read each which show that the network does not split the client's pipelines.
-const WHOLE_BURST_COUNT: u8 = 3;
+/// The longest assumed time from the first to the last request of a pipeline. It is the default timeout of redis-py.
+const MAX_PIPELINE_DURATION: Duration = Duration::from_secs(5);
+/// The number of refused requests that are compared with the next one. Threads that share a pool interleave their retries.
+const MAX_CHECKSUM_COUNT: usize = 16;
 /// The memory of one slot in the tables of [`Pipelines`].
 const SLOT_ENTRY_BYTES: usize = 32;
+
+/// How a library repeats a pipeline in which a request has got a retryable error.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum RetryStyle {
+    /// It repeats all requests, which have one slot. So a run must not have both an applied write and such an error.
+    WholePipeline,
+    /// It repeats the failed requests one at a time, after the last reply. So no later request of their slot may be executed.
+    FailedRequests,
+    /// It repeats each request at once, or is unknown. Its pipelines end with their bursts.
+    Unknown,
+}
+
+impl RetryStyle {
+    pub(super) fn from_library_name(name: &str) -> Self {
+        if matches_library(name, &["redis-rs"]) {
+            Self::WholePipeline
+        } else if matches_library(name, &["redis-py", "valkey-py"]) {
+            Self::FailedRequests
+        } else {
+            Self::Unknown
+        }
+    }
+}
 
 /// The relation of a request with keys to the earlier ones of its RESP connection.
 #[derive(Clone, Copy, Debug)]
@@ -31,13 +57,15 @@ pub(crate) struct PipelinePosition {
     /// The number of earlier requests.
     number: u64,
     burst: u32,
+    run: u32,
     pub(super) slot: Slot,
     pub(super) is_write: bool,
     /// Whether its run has an earlier write that must not be repeated.
     pub follows_write: bool,
     /// Whether such a write is also in its burst.
     follows_write_in_burst: bool,
-    follows_open_ended_burst: bool,
+    /// Whether no other request was in flight at its arrival.
+    is_alone: bool,
 }
 
 impl PipelinePosition {
@@ -46,16 +74,15 @@ impl PipelinePosition {
         self.burst.wrapping_sub(burst).cast_signed()
     }
 
-    /// Returns whether there is a sign that the request shares a pipeline with an earlier write of its run.
-    pub(super) fn continues_written_pipeline(self) -> bool {
-        self.follows_write_in_burst || (self.follows_write && self.follows_open_ended_burst)
+    /// Returns whether the request may share a pipeline with an earlier write of its run.
+    pub(super) fn continues_written_pipeline(self, style: RetryStyle) -> bool {
+        if style == RetryStyle::WholePipeline { self.follows_write } else { self.follows_write_in_burst }
     }
 }
 
 /// The input of a burst so far.
 #[derive(Default)]
 struct BurstInput {
-    read_count: usize,
     byte_count: usize,
     request_count: usize,
 }
@@ -69,9 +96,10 @@ struct Rejection {
     is_repeated: bool,
     /// The lowest number of a repeated request. Logged writes that a new primary has discarded are rejected after later requests.
     first_repeated_number: u64,
-    is_write: bool,
-    /// Whether the rejection ends with its burst even if that is open-ended. The client could otherwise be refused forever.
-    is_final: bool,
+    /// Whether any of the rejected requests is a write.
+    has_write: bool,
+    /// The run and the time of the latest retryable error, apart from those that the rejection itself has caused.
+    latest_error: Option<(u32, Instant)>,
 }
 
 /// The pipelines of one connection.
@@ -81,9 +109,9 @@ pub(crate) struct Pipelines {
     burst: u32,
     has_unread_input: bool,
     burst_input: BurstInput,
-    follows_open_ended_burst: bool,
-    /// See [`WHOLE_BURST_COUNT`].
-    whole_burst_count: u8,
+    run: u32,
+    /// The latest run whose requests are refused because it has not paused, and since when. See [`super::run_ends`].
+    refused_run: Option<(u32, Instant)>,
     /// The slot of the latest request.
     run_slot: Option<Slot>,
     /// The burst of the latest write in its run that must not be repeated.
@@ -92,6 +120,8 @@ pub(crate) struct Pipelines {
     pub(super) has_overlapped: bool,
     /// The slots whose requests have been rejected since this server last executed one.
     rejections: BTreeMap<Slot, Rejection>,
+    /// The checksums of the latest requests that were refused because of a rejection, if each was alone.
+    refused_checksums: Vec<u32>,
     /// The slots in which a forwarded write has been in flight together with another request.
     pub(super) concurrent_slots: BTreeSet<Slot>,
     /// The number of requests that have been forwarded since the server's demotion number `demotion_count`.
@@ -110,26 +140,40 @@ impl Pipelines {
         id: ConnectionId,
         byte_count: usize,
         has_buffered_input: bool,
+        now: Instant,
     ) {
         if !has_buffered_input && !self.has_unread_input {
-            self.start_burst();
+            let former_burst = std::mem::take(&mut self.burst_input);
+            (self.burst, self.has_lasting_backlog) = (self.burst.wrapping_add(1), false);
+            // A long pipeline on a slow link fills its segments.
+            if self.refused_run.is_some_and(|(run, time)| {
+                run == self.run
+                    && (former_burst.byte_count < MIN_SEGMENT_BYTES || now - time >= MAX_PIPELINE_DURATION)
+            }) {
+                self.end_run();
+            }
         }
-        self.burst_input.read_count += 1;
         self.burst_input.byte_count += byte_count;
         self.has_unread_input = byte_count >= FULL_READ_BYTES && host.has_unread_input(id);
     }
 
+    /// Makes the next request start a run.
     #[inline]
-    fn start_burst(&mut self) {
-        let BurstInput { read_count, byte_count, request_count } = std::mem::take(&mut self.burst_input);
-        // A single request ends with a segment too rarely to justify errors for sequential clients.
-        let is_long = request_count > 1 && byte_count >= MIN_SEGMENT_BYTES;
-        if is_long {
-            self.whole_burst_count =
-                if read_count == 1 { self.whole_burst_count.saturating_add(1) } else { 0 };
-        }
-        self.follows_open_ended_burst = is_long && self.whole_burst_count < WHOLE_BURST_COUNT;
-        (self.burst, self.has_lasting_backlog) = (self.burst.wrapping_add(1), false);
+    pub(super) fn end_run(&mut self) {
+        (self.run, self.run_slot, self.write_burst) = (self.run.wrapping_add(1), None, None);
+    }
+
+    /// Marks the current run as refused. It then ends behind a short burst.
+    pub(super) fn refuse_run(&mut self, now: Instant) {
+        self.refused_run = Some((self.run, now));
+    }
+
+    pub(super) fn is_run_refused(&self, position: PipelinePosition) -> bool {
+        self.refused_run.is_some_and(|(run, _)| run == position.run)
+    }
+
+    pub(super) fn has_run_ended(&self, position: PipelinePosition) -> bool {
+        position.run != self.run
     }
 
     /// Adds a request for `slot`. `is_unrepeatable` states that a second execution would change the data again.
@@ -138,52 +182,91 @@ impl Pipelines {
         &mut self,
         slot: Slot,
         (is_write, is_unrepeatable): (bool, bool),
-        has_following_input: bool,
+        has_other_requests: bool,
     ) -> PipelinePosition {
-        let (burst, continues_run) = (self.burst, self.run_slot.replace(slot) == Some(slot));
-        let write_burst = self.write_burst.filter(|_| continues_run);
+        let continues_run = self.run_slot == Some(slot);
+        if !continues_run {
+            self.end_run();
+            self.run_slot = Some(slot);
+        }
+        let (burst, write_burst) = (self.burst, self.write_burst);
         self.write_burst = if is_unrepeatable { Some(burst) } else { write_burst };
         self.burst_input.request_count += 1;
-        self.has_overlapped |=
-            has_following_input || self.has_unread_input || self.burst_input.request_count > 1;
+        let is_alone = !has_other_requests && !self.has_unread_input && self.burst_input.request_count == 1;
+        self.has_overlapped |= !is_alone;
         self.request_count += 1;
         PipelinePosition {
             number: self.request_count - 1,
             burst,
+            run: self.run,
             slot,
             is_write,
             follows_write: write_burst.is_some(),
             follows_write_in_burst: write_burst == Some(burst),
-            follows_open_ended_burst: self.follows_open_ended_burst,
+            is_alone,
         }
     }
 
     /// Records that the request at `position` has got an error, after which its library repeats it if `is_repeated`.
-    pub(super) fn record_rejection(&mut self, position: PipelinePosition, is_repeated: bool) {
-        let earlier = self.find_repeated_rejection(position);
-        let former_number =
-            self.rejections.get(&position.slot).map_or(u64::MAX, |each| each.first_repeated_number);
-        let rejection = Rejection {
-            first_repeated_number: if is_repeated {
-                former_number.min(position.number)
-            } else {
-                former_number
-            },
+    pub(super) fn record_rejection(&mut self, position: PipelinePosition, is_repeated: bool, now: Instant) {
+        let follows_repeated_request = self.follows_rejection_in_burst(position);
+        let rejection = self.rejections.entry(position.slot).or_insert(Rejection {
             burst: self.burst,
-            is_repeated: is_repeated || earlier.is_some(),
-            is_write: position.is_write || earlier.is_some_and(|earlier| earlier.is_write),
-            is_final: false,
-        };
-        self.rejections.insert(position.slot, rejection);
+            is_repeated,
+            first_repeated_number: u64::MAX,
+            has_write: false,
+            latest_error: None,
+        });
+        (rejection.burst, rejection.is_repeated) = (self.burst, is_repeated || follows_repeated_request);
+        rejection.has_write |= position.is_write;
+        if is_repeated {
+            rejection.first_repeated_number = rejection.first_repeated_number.min(position.number);
+            if !follows_repeated_request {
+                rejection.latest_error = Some((position.run, now));
+            }
+        }
     }
 
-    /// Returns the rejection of an earlier request that is repeated, and may share a pipeline with the one at `position`.
-    fn find_repeated_rejection(&self, position: PipelinePosition) -> Option<Rejection> {
-        let rejection = self.rejections.get(&position.slot).copied();
-        rejection.filter(|rejection| {
-            let max_distance = i32::from(position.follows_open_ended_burst && !rejection.is_final);
-            rejection.is_repeated && position.count_bursts_since(rejection.burst) <= max_distance
-        })
+    /// Returns whether an earlier request of the burst of the one at `position`, and of its slot, is repeated.
+    fn follows_rejection_in_burst(&self, position: PipelinePosition) -> bool {
+        let rejection = self.rejections.get(&position.slot);
+        rejection.is_some_and(|each| each.is_repeated && position.count_bursts_since(each.burst) <= 0)
+    }
+
+    /// Returns whether the request at `position` may share a pipeline with an earlier one of its slot that is repeated.
+    pub(super) fn follows_rejection(
+        &self,
+        position: PipelinePosition,
+        style: RetryStyle,
+        now: Instant,
+    ) -> bool {
+        let latest_error = self.rejections.get(&position.slot).and_then(|each| each.latest_error);
+        let may_continue = |(run, time): (u32, Instant)| match style {
+            RetryStyle::WholePipeline => run == position.run && now - time < MAX_PIPELINE_DURATION,
+            RetryStyle::FailedRequests => now - time < MAX_PIPELINE_DURATION,
+            RetryStyle::Unknown => false,
+        };
+        self.follows_rejection_in_burst(position) || latest_error.is_some_and(may_continue)
+    }
+
+    /// Returns whether the request at `position` is a write, or follows a rejected one of its slot.
+    pub(super) fn conflicts_with_rejection(&self, position: PipelinePosition) -> bool {
+        position.is_write || self.rejections.get(&position.slot).is_some_and(|each| each.has_write)
+    }
+
+    /// Returns whether the request `frames` repeats one that was refused, which shows that its pipeline has ended.
+    /// Otherwise the caller refuses it.
+    pub(super) fn detect_retry(&mut self, position: PipelinePosition, frames: &[u8]) -> bool {
+        let checksum = position.is_alone.then(|| crc32c::crc32c(frames));
+        let is_retry = checksum.is_some_and(|checksum| self.refused_checksums.contains(&checksum));
+        match checksum {
+            Some(checksum) if !is_retry => {
+                self.refused_checksums.truncate(MAX_CHECKSUM_COUNT - 1);
+                self.refused_checksums.insert(0, checksum);
+            }
+            _ => self.refused_checksums = Vec::new(),
+        }
+        is_retry
     }
 
     #[inline]
@@ -191,33 +274,21 @@ impl Pipelines {
         self.rejections.contains_key(&slot)
     }
 
-    /// Records that the primary has refused a request for `slot` only because of the rejection of an earlier one.
+    /// Records that the primary refuses a request for `slot` only because of the rejection of an earlier one.
     pub(super) fn extend_rejection(&mut self, slot: Slot) {
-        self.rejections.entry(slot).and_modify(|each| (each.burst, each.is_final) = (self.burst, true));
+        self.rejections.entry(slot).and_modify(|each| (each.burst, each.is_repeated) = (self.burst, true));
     }
 
-    /// Records that this server serves the slot of the request at `position`. A rejection outlasts the reads of its pipeline.
-    pub(super) fn end_rejection(&mut self, position: PipelinePosition) {
-        if self.find_repeated_rejection(position).is_none() {
-            self.rejections.remove(&position.slot);
-        }
+    /// Records that this server serves `slot` again.
+    pub(super) fn end_rejection(&mut self, slot: Slot) {
+        self.rejections.remove(&slot);
     }
 
-    /// Returns whether an execution of the request at `position` would pass one that its library repeats, or be repeated with it.
-    pub(super) fn follows_repeated_request(&self, position: PipelinePosition) -> bool {
-        self.find_repeated_rejection(position).is_some_and(|earlier| earlier.is_write || position.is_write)
-    }
-
-    /// Returns whether a retryable error for the request at `position` would probably make its library repeat an applied write.
-    pub(super) fn follows_applied_write(&self, position: PipelinePosition) -> bool {
-        match self.rejections.get(&position.slot) {
-            Some(rejection) if rejection.first_repeated_number < position.number => false,
-            // Only one burst fails, because the client must get its redirect.
-            Some(rejection) if position.count_bursts_since(rejection.burst) > 0 => {
-                position.follows_write_in_burst
-            }
-            _ => position.continues_written_pipeline(),
-        }
+    /// Returns whether a retryable error for the request at `position` could make its library repeat an applied write.
+    pub(super) fn follows_applied_write(&self, position: PipelinePosition, style: RetryStyle) -> bool {
+        let rejection = self.rejections.get(&position.slot);
+        rejection.is_none_or(|each| each.first_repeated_number >= position.number)
+            && position.continues_written_pipeline(style)
     }
 
     /// Returns the number of forwarded requests since the server's demotion number `demotion_count`.
@@ -249,11 +320,10 @@ impl Server {
         }
         let connection = self.clients.modify_connection(origin.connection)?;
         // A task has reserved its own reply.
-        connection.pipelines.has_overlapped |=
-            origin.destination == Destination::Next && connection.output.get_reservation_count() > 0;
+        let has_other_requests = self.forwarding.has_following_input
+            || (origin.destination == Destination::Next && connection.output.get_reservation_count() > 0);
         let is_write = commands.iter().any(Command::is_write);
         let is_unrepeatable = is_write && commands.iter().any(|each| each.is_write() && !each.is_once());
-        let has_following_input = self.forwarding.has_following_input;
-        Some(connection.pipelines.add_request(slot, (is_write, is_unrepeatable), has_following_input))
+        Some(connection.pipelines.add_request(slot, (is_write, is_unrepeatable), has_other_requests))
     }
 }

@@ -7,8 +7,7 @@
 //! - **Order.** A library can send new requests to the primary before it repeats all redirected ones. So a connection with
 //!   overlapping requests is observed first, and gets `MOVED` only for a slot whose requests have not overlapped.
 //!
-//! A request that cannot be forwarded gets `MOVED`, or `TIMEDOUT` behind a write of its run in the same burst, or once behind an
-//! open-ended one.
+//! A request that cannot be forwarded gets `MOVED`, or `TIMEDOUT` if it may share a pipeline with an applied write.
 
 use std::ops::ControlFlow::{self, Break, Continue};
 
@@ -16,7 +15,7 @@ use rushkv_resp::native::ReadMode;
 use rushkv_types::driver::Host;
 use rushkv_types::{FeatureVersion, PartitionId};
 
-use super::pipelines::{PipelinePosition, Pipelines};
+use super::pipelines::{PipelinePosition, Pipelines, RetryStyle};
 use super::tunnel::is_tunnel;
 use crate::Server;
 use crate::executor::request::{Destination, Operation, Origin, Request, RequestHeader, WatchRole};
@@ -61,6 +60,9 @@ impl Server {
             }
             return Break(Some(self.forwarding.begin_wait(partition)));
         }
+        if position.follows_write && self.must_end_written_run(host, request, position) {
+            self.await_run_end(host, header, position)?;
+        }
         if self.forwarding.sessions.find_slot_load(origin.connection, slot).is_some() {
             let is_forwarded =
                 !self.is_map_primary(partition) && self.should_forward(host, request, position);
@@ -70,7 +72,7 @@ impl Server {
             });
         }
         if self.get_pipelines(origin).is_some_and(|pipelines| pipelines.has_rejection(slot)) {
-            self.check_rejected_slot(host, header, position)?;
+            self.check_rejected_slot(host, request, position)?;
         }
         if self.forwarding.barriers.has_forwarders() && !self.pass_barrier(header) {
             return Break(Some(self.forwarding.begin_wait(partition)));
@@ -78,18 +80,52 @@ impl Server {
         Continue(())
     }
 
+    /// Returns whether the client of `request`, which follows a write of its run, needs a redirect that would repeat that write.
+    #[inline]
+    fn must_end_written_run(
+        &self,
+        host: &mut dyn Host,
+        request: &Request<'_>,
+        position: PipelinePosition,
+    ) -> bool {
+        let RequestHeader { origin, partition, .. } = request.header;
+        let must_redirect = match self.is_map_primary(partition) {
+            true => self.is_draining() || self.is_isolated_primary(partition),
+            false => self.has_stopped_forwarding(origin) || !self.should_forward(host, request, position),
+        };
+        must_redirect
+            && self.get_retry_style(origin) == RetryStyle::WholePipeline
+            && self.follows_applied_write(origin)
+    }
+
+    /// Keeps a request behind the rejected ones of its slot, which its library may still repeat.
     #[cold]
     fn check_rejected_slot(
         &mut self,
         host: &mut dyn Host,
-        &RequestHeader { origin, partition, slot, .. }: &RequestHeader,
+        Request { header, frames, .. }: &Request<'_>,
         position: PipelinePosition,
     ) -> ControlFlow<Option<Wait>> {
+        let RequestHeader { origin, operation, partition, slot, .. } = *header;
         let is_primary = self.is_map_primary(partition);
+        let style = match self.get_retry_style(origin) {
+            // Such a library sends a transaction by itself, and does not repeat it after `TRYAGAIN`.
+            RetryStyle::FailedRequests if operation != Operation::Command => RetryStyle::Unknown,
+            style if is_primary && origin.watch_role == WatchRole::None => style,
+            _ => RetryStyle::Unknown,
+        };
         let connection = self.clients.modify_connection(origin.connection).expect("it has a rejection");
-        if !connection.pipelines.follows_repeated_request(position) {
+        let pipelines = &mut connection.pipelines;
+        let follows_rejection = pipelines.follows_rejection(position, style, self.now);
+        // A rejection outlasts the reads of its pipeline.
+        if follows_rejection && !pipelines.conflicts_with_rejection(position) {
+            return Continue(());
+        }
+        if !follows_rejection
+            || (style == RetryStyle::FailedRequests && pipelines.detect_retry(position, frames))
+        {
             if is_primary {
-                connection.pipelines.end_rejection(position);
+                pipelines.end_rejection(slot);
             }
             return Continue(());
         }
@@ -97,9 +133,14 @@ impl Server {
             self.redirect_request(host, origin, partition, slot);
             return Break(None);
         }
-        self.refuse_request(host, origin, partition, "did not serve an earlier request of the pipeline");
-        if let Some(connection) = self.clients.modify_connection(origin.connection) {
-            connection.pipelines.extend_rejection(slot);
+        pipelines.extend_rejection(slot);
+        let reason = "did not serve an earlier request of the pipeline";
+        if style == RetryStyle::WholePipeline {
+            self.await_run_end(host, header, position)?;
+            // The writes that wait behind the request are refused too, or belong to another pipeline.
+            self.send_refusal(host, origin, partition, reason, true);
+        } else {
+            self.refuse_request(host, origin, partition, reason);
         }
         Break(None)
     }
@@ -146,13 +187,8 @@ impl Server {
         if pipelines.has_rejection(slot) {
             return false;
         }
-        // The exit would close the connection, after which a library also repeats its requests, or reports errors.
-        if self
-            .forwarding
-            .stopping_since
-            .is_some_and(|time| self.now - time >= self.settings.shutdown_linger / 2)
-        {
-            return position.continues_written_pipeline();
+        if self.has_stopped_forwarding(origin) {
+            return position.continues_written_pipeline(self.get_retry_style(origin));
         }
         let load = self.forwarding.sessions.find_slot_load(origin.connection, slot);
         let observed_count =
@@ -162,6 +198,16 @@ impl Server {
             || load.is_some_and(|load| load.has_write || position.is_write)
             || pipelines.concurrent_slots.contains(&slot)
             || (pipelines.has_overlapped && !is_observed)
+    }
+
+    /// Returns whether a stopping server must redirect the client of `origin`. The exit would close the connection, after which
+    /// a library also repeats its requests, or reports errors.
+    fn has_stopped_forwarding(&self, origin: Origin) -> bool {
+        self.forwarding.stopping_since.is_some_and(|time| {
+            // The wait for the end of a run takes another half.
+            let divisor = if self.get_retry_style(origin) == RetryStyle::WholePipeline { 4 } else { 2 };
+            self.now - time >= self.settings.shutdown_linger / divisor
+        })
     }
 
     /// Returns whether the primary would execute `request` as if it had received it, and is probably reachable.
@@ -202,10 +248,16 @@ impl Server {
         Some(&self.clients.get_connection(origin.connection)?.pipelines)
     }
 
+    fn get_retry_style(&self, origin: Origin) -> RetryStyle {
+        let connection = self.clients.get_connection(origin.connection);
+        RetryStyle::from_library_name(connection.map_or("", |each| &each.description.library_name))
+    }
+
     /// Returns whether a retryable error for the request of `origin` could make its library repeat an applied write.
     pub(crate) fn follows_applied_write(&self, origin: Origin) -> bool {
-        (self.get_pipelines(origin).zip(origin.pipeline_position))
-            .is_some_and(|(pipelines, position)| pipelines.follows_applied_write(position))
+        (self.get_pipelines(origin).zip(origin.pipeline_position)).is_some_and(|(pipelines, position)| {
+            pipelines.follows_applied_write(position, self.get_retry_style(origin))
+        })
     }
 
     /// Records that the request of `origin` has got an error, after which its library repeats it if `is_repeated`.
@@ -214,7 +266,7 @@ impl Server {
         if let Some(position) = origin.pipeline_position
             && let Some(connection) = self.clients.modify_connection(origin.connection)
         {
-            connection.pipelines.record_rejection(position, is_repeated);
+            connection.pipelines.record_rejection(position, is_repeated, self.now);
         }
     }
 }

@@ -65,7 +65,7 @@ impl Server {
         if connection.barrier == Barrier::Closing {
             return;
         }
-        connection.pipelines.record_input(host, id, bytes.len(), !connection.input.is_empty());
+        connection.pipelines.record_input(host, id, bytes.len(), !connection.input.is_empty(), self.now);
         let is_idle = connection.input.is_empty()
             && connection.output.get_reservation_count() + connection.output.get_sendable_bytes() == 0;
         connection.resend_risk.record_input(bytes.len(), is_idle, self.now);

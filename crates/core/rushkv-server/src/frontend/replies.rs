@@ -83,16 +83,27 @@ impl Server {
         if self.decline_read(host, origin, native::DeclineReason::Overloaded) {
             return;
         }
-        self.counters.refusals += 1;
         if self.refuse_watched_request(host, origin, partition, reason) {
+            self.counters.refusals += 1;
             return;
         }
         // A library would repeat the request behind a later write of its pipeline, which may still be applied.
         let precedes_write = self.waiting.get_predecessors(origin, partition).has_following_write;
-        let code = match precedes_write || self.follows_applied_write(origin) {
-            true => "TIMEDOUT",
-            false => self.choose_error_code(host, origin, "TRYAGAIN"),
-        };
+        let is_retryable = !precedes_write && !self.follows_applied_write(origin);
+        self.send_refusal(host, origin, partition, reason, is_retryable);
+    }
+
+    /// Sends the error of [`Self::refuse_request`]. Libraries repeat the request only if `is_retryable`.
+    pub(crate) fn send_refusal(
+        &mut self,
+        host: &mut dyn Host,
+        origin: Origin,
+        partition: PartitionId,
+        reason: &str,
+        is_retryable: bool,
+    ) {
+        self.counters.refusals += 1;
+        let code = if is_retryable { self.choose_error_code(host, origin, "TRYAGAIN") } else { "TIMEDOUT" };
         if code == "TRYAGAIN" {
             self.record_rejection(origin, true);
         }

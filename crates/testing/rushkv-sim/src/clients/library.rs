@@ -45,6 +45,8 @@ struct Link {
     pipelines: VecDeque<Pipeline>,
     /// The unsent TCP segments, each with the time before which it is not sent.
     segments: VecDeque<(Time, Vec<u8>)>,
+    /// Whether the reply to the library's name has arrived.
+    is_named: bool,
     framer: ReplyFramer,
     input: Vec<u8>,
     /// The latest value of each counter in a reply.
@@ -94,7 +96,11 @@ impl LibraryClient {
     ) {
         let random_server = self.servers.start + self.random.draw_below(self.servers.len() as u64) as usize;
         let server = *self.get_route(&key).get_or_insert(random_server);
-        let open_link = || Link { id: world.open_connection(self.endpoint, server), ..Link::default() };
+        let open_link = || Link {
+            id: world.open_connection(self.endpoint, server),
+            segments: [(world.now, b"CLIENT SETINFO LIB-NAME redis-rs\r\n".to_vec())].into(),
+            ..Link::default()
+        };
         let link = self.links.entry(server).or_insert_with(open_link);
         if link.pipelines.len() >= MAX_PIPELINES_PER_LINK {
             return;
@@ -137,6 +143,9 @@ impl LibraryClient {
             };
             let reply = Reply::read_reply(&mut &link.input[..length]).ok_or("a reply is malformed")?;
             link.input.drain(..length);
+            if !std::mem::replace(&mut link.is_named, true) {
+                continue;
+            }
             let pipeline =
                 link.pipelines.front_mut().ok_or_else(|| format!("reply {reply} has no request"))?;
             let (key, is_write) = (&pipeline.key, pipeline.write_flags[pipeline.replies.len()]);

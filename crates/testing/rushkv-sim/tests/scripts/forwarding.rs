@@ -217,18 +217,49 @@ fn new_primary_refuses_the_rest_of_a_redirected_burst() {
     }
 }
 
-#[test]
-#[should_panic(expected = "the rest of the pipeline got 1")]
-fn known_issue_new_primary_executes_the_rest_of_a_short_pipeline_that_paused_between_requests() {
-    let mut script = Script::start_cluster(1, |_| {});
+/// Returns a session of `library_name` at a primary that has answered its latest request, `INCR {a}`, with `MOVED` 1 s ago.
+fn redirect_before_failover(script: &mut Script, library_name: &str) -> ConnectionId {
     let [primary, backups @ ..] = script.get_members();
-    let sessions = backups.map(|backup| script.open_session(backup));
+    let sessions = backups.map(|backup| script.open_library_session(backup, library_name));
     assert_eq!(sessions.map(|session| script.execute_in_session(session, "INCR {a}")), ["MOVED"; 2]);
-    script.inject_fault(&[primary], CRASH, 5_000);
+    script.inject_fault(&[primary], CRASH, 10_000);
     script.run_for(1_000);
-    let reply =
-        script.execute_in_session(sessions[usize::from(script.get_primary() == backups[1])], "INCR {a}");
-    assert!(reply == "TRYAGAIN", "the rest of the pipeline got {reply}");
+    sessions[usize::from(script.get_primary() == backups[1])]
+}
+
+#[test]
+fn new_primary_refuses_the_rest_of_a_paused_redis_py_pipeline_until_a_request_is_repeated() {
+    run_script(|script| {
+        let session = redirect_before_failover(script, "redis-py");
+        assert_eq!(script.execute_in_session(session, "INCRBY {a} 2"), "TRYAGAIN");
+        assert_eq!(execute_pipeline(script, session, "INCR {b}\nINCRBY {a} 2"), ["1", "TRYAGAIN"]);
+        script.run_for(1_000);
+        assert_eq!(script.execute_in_session(session, "GET {a}"), "TRYAGAIN");
+        assert_eq!([(); 2].map(|()| script.execute_in_session(session, "INCR {a}")), ["TRYAGAIN", "1"]);
+        assert_eq!(script.execute_in_session(session, "INCRBY {a} 2"), "3");
+    });
+}
+
+#[test]
+fn redirected_redis_py_pipeline_ends_at_a_transaction_and_after_the_timeout_of_the_library() {
+    for (delay_ms, lines) in [(0, "MULTI\nINCR {a}\nEXEC\nGET {a}"), (4_000, "INCR {a}")] {
+        let mut script = Script::start_cluster(1, |_| {});
+        let session = redirect_before_failover(&mut script, "redis-py");
+        script.run_for(delay_ms);
+        assert_eq!(execute_pipeline(&mut script, session, lines).last().unwrap(), "1");
+    }
+}
+
+#[test]
+fn new_primary_refuses_the_rest_of_a_paused_redis_rs_pipeline_until_the_client_is_silent() {
+    run_script(|script| {
+        let session = redirect_before_failover(script, "redis-rs");
+        script.send_lines(session, "INCR {a}");
+        script.run_for(50);
+        script.send_lines(session, "INCR {a}");
+        assert_eq!([(); 2].map(|()| script.read_session_text(session)), ["TRYAGAIN"; 2]);
+        assert_eq!(execute_pipeline(script, session, "INCR {a}\nINCR {a}"), ["1", "2"]);
+    });
 }
 
 #[test]
@@ -256,15 +287,6 @@ fn blocking_command_behind_an_applied_write_of_its_burst_gets_no_redirect() {
         assert_eq!([(); 2].map(|()| script.read_session_text(session)), ["TIMEDOUT"; 2]);
         assert_eq!(execute_pipeline(script, session, "SET {a} 2\nBLPOP {a}:absent 0"), ["MOVED"; 2]);
     });
-}
-
-#[test]
-#[should_panic(expected = "the blocking command got MOVED")]
-fn known_issue_blocking_command_is_redirected_after_a_pause_behind_an_applied_write() {
-    let mut script = Script::start_cluster(1, add_server);
-    let (_, session) = start_forwarding(&mut script);
-    let reply = script.execute_in_session(session, "BLPOP {a}:absent 0.1");
-    assert!(reply != "MOVED", "the blocking command got {reply}");
 }
 
 #[test]
@@ -482,78 +504,98 @@ fn execute_long_burst(script: &mut Script, session: ConnectionId, command: &str)
     replies
 }
 
-/// Stops the primary, and returns a session whose writes it has forwarded, in the second half of its remaining time.
-fn forward_during_stop(script: &mut Script) -> ConnectionId {
-    let primary = script.get_primary();
-    let session = script.open_session(primary);
+/// Returns a session of redis-rs at the primary, whose latest request has set `{a}` to 1.
+fn start_written_run(script: &mut Script) -> ConnectionId {
+    let session = script.open_library_session(script.get_primary(), "redis-rs");
     assert_eq!(script.execute_in_session(session, "INCR {a}"), "1");
-    script.inject_fault(&[primary], FaultKind::Shutdown, 3_000);
-    script.wait_until(|script| script.get_primary() != primary);
-    assert_eq!(script.execute_in_session(session, "GET {a}"), "1");
-    script.simulation.world.write_to_server(session, b"INCR {a}\nINCR ");
-    assert_eq!(script.read_session_text(session), "2");
-    script.run_for(260);
-    assert_eq!(script.execute_in_session(session, "{a}"), "3");
     session
 }
 
 #[test]
-fn stopping_server_forwards_until_the_bursts_show_where_pipelines_end() {
+fn stopping_server_forwards_a_paused_redis_rs_pipeline_until_the_client_is_silent() {
     run_script(|script| {
-        let primary = script.get_primary();
-        let session = script.open_session(primary);
-        assert_eq!(execute_long_burst(script, session, "SET {a} 1"), ["OK"]);
+        let (primary, session) = (script.get_primary(), start_written_run(script));
         script.inject_fault(&[primary], FaultKind::Shutdown, 3_000);
-        script.run_for(300);
+        script.run_for(130);
         assert_ne!(script.get_primary(), primary);
-        let replies = [(); 3].map(|()| execute_long_burst(script, session, "SET {a} 1").concat());
-        assert_eq!(replies, ["OK", "OK", "MOVED"]);
+        script.send_lines(session, "INCR {a}");
+        script.run_for(50);
+        script.send_lines(session, "INCR {a}");
+        assert_eq!([(); 2].map(|()| script.read_session_text(session)), ["2", "3"]);
+        assert_eq!(script.execute_in_session(session, "INCR {a}"), "MOVED");
     });
 }
 
 #[test]
-#[should_panic(expected = "the last request of the pipeline got MOVED")]
-fn known_issue_stopping_server_redirects_a_short_pipeline_that_pauses_between_requests() {
-    let mut script = Script::start_cluster(1, |_| {});
-    let session = forward_during_stop(&mut script);
-    let reply = script.execute_in_session(session, "INCR {a}");
-    assert!(reply == "4", "the last request of the pipeline got {reply}");
+fn stopping_server_does_not_redirect_a_redis_rs_pipeline_after_a_long_pause() {
+    run_script(|script| {
+        let (primary, session) = (script.get_primary(), start_written_run(script));
+        script.inject_fault(&[primary], FaultKind::Shutdown, 3_000);
+        script.run_for(400);
+        assert_eq!(script.execute_in_session(session, "INCR {a}"), "TIMEDOUT");
+    });
 }
 
 #[test]
-fn request_that_cannot_be_forwarded_fails_once_behind_a_burst_that_can_have_filled_a_segment() {
-    for (has_upgrade, command) in [(true, "SET {a} 2"), (false, "BLPOP {a}:absent 0")] {
+fn redis_rs_request_that_cannot_be_forwarded_fails_once_after_any_pause() {
+    for (has_upgrade, command) in [(true, "INCR {a}"), (false, "BLPOP {a}:absent 0")] {
         let mut script = Script::start_cluster(1, |plan| {
             (plan.topology.server_count, plan.has_upgrade) = (4, has_upgrade)
         });
-        let session = script.open_session(script.get_primary());
-        assert_eq!(execute_long_burst(&mut script, session, "SET {a} 1"), ["OK"]);
-        drain_primary(&mut script, 3_000);
-        script.run_for(600);
-        assert_eq!(
-            [(); 2].map(|()| execute_long_burst(&mut script, session, command).concat()),
-            ["TIMEDOUT", "MOVED"]
-        );
+        let session = start_written_run(&mut script);
+        drain_primary(&mut script, 30_000);
+        script.run_for(10_000);
+        assert_eq!([(); 2].map(|()| script.execute_in_session(session, command)), ["TIMEDOUT", "MOVED"]);
     }
 }
 
 #[test]
-fn new_primary_refuses_one_burst_behind_a_redirected_one_that_can_have_filled_a_segment() {
-    run_script(|script| {
-        let [primary, backups @ ..] = script.get_members();
-        let sessions = backups.map(|backup| script.open_session(backup));
-        for session in sessions {
-            assert_eq!(script.execute_in_session(session, "GET {a}"), "MOVED");
-            assert_eq!(execute_long_burst(script, session, "SET {a} 1"), ["MOVED"]);
+fn redis_rs_client_that_is_never_silent_gets_errors_before_its_redirect() {
+    // Long bursts may be the segments of one pipeline.
+    for (burst_length, expected_range) in [(1, 4..=5), (100, 53..=56)] {
+        let mut script =
+            Script::start_cluster(1, |plan| (plan.topology.server_count, plan.has_upgrade) = (4, true));
+        let session = start_written_run(&mut script);
+        drain_primary(&mut script, 30_000);
+        for _ in 0..60 {
+            script.send_lines(session, &vec!["INCR {a}"; burst_length].join("\n"));
+            script.run_for(100);
         }
-        script.inject_fault(&[primary], CRASH, 5_000);
-        script.run_for(3_000);
-        let session = sessions[usize::from(script.get_primary() == backups[1])];
-        assert_eq!(
-            [(); 2].map(|()| execute_long_burst(script, session, "SET {a} 2").concat()),
-            ["TRYAGAIN", "OK"]
-        );
-    });
+        let replies: Vec<_> = (0..60 * burst_length).map(|_| script.read_session_text(session)).collect();
+        let error_count = replies.iter().take_while(|reply| *reply == "TIMEDOUT").count();
+        assert!(expected_range.contains(&(error_count / burst_length)), "{error_count} errors");
+        assert!(replies[error_count..].iter().all(|reply| reply == "MOVED"));
+    }
+}
+
+#[test]
+fn isolated_primary_redirects_redis_rs_only_after_the_end_of_its_run() {
+    let mut script = Script::start_cluster(1, |_| {});
+    let [primary, backups @ ..] = script.get_members();
+    let session = start_written_run(&mut script);
+    let others: Vec<_> = MANAGERS.into_iter().chain(backups).collect();
+    script.cut_link(&[primary], &others, 20_000);
+    let other_session = script.open_session(primary);
+    while script.execute_in_session(other_session, "GET {a}") != "MOVED" {}
+    assert_eq!([(); 2].map(|()| script.execute_in_session(session, "GET {a}")), ["TIMEDOUT", "MOVED"]);
+}
+
+#[test]
+fn pipelines_with_pauses_are_applied_once_through_stops_and_before_the_upgrade_is_finalized() {
+    for has_upgrade in [false, true] {
+        let adjust_plan = |plan: &mut Plan| {
+            (plan.topology.server_count, plan.has_upgrade) = (4, has_upgrade);
+            plan.load.library_pauses = Some(PausePositions::Anywhere);
+        };
+        run_adjusted_script(adjust_plan, |script| {
+            script.set_load_enabled(true);
+            for _ in 0..4 {
+                script.inject_fault(&[script.get_primary()], FaultKind::Shutdown, 2_000);
+                script.run_for(4_000);
+            }
+            assert!(script.count_probe("sim_library_pipeline_repeated") > 0);
+        });
+    }
 }
 
 #[test]
