@@ -27,8 +27,24 @@ Loopback does not split pipelines, so only the simulator shows the duplicates. T
 | Which request gets `MOVED` | One without an earlier write in its run, in a slot that has shown no concurrency | Only reads: clients that only write never move, and the writes behind such a read are reordered anyway |
 | Barrier | Per connection and slot, renewed by each forwarded write | Per partition: libraries move slot by slot. For every request: one forwarder would slow all clients |
 | A stopping server | Redirects at a burst boundary after half of its time | Forwarding until the exit: the close made libraries repeat pipelines or fail |
-| A redirected pipeline at a server that becomes the primary | `TRYAGAIN` while it seems to continue | Closing the connection: redis-py then repeats the writes of other slots. `MOVED` to itself: ioredis replaces the connection and repeats all its requests |
+| A redirected pipeline at a server that becomes the primary | `TRYAGAIN` until it has ended, see below | Closing the connection: redis-py then repeats the writes of other slots. `MOVED` to itself: ioredis replaces the connection and repeats all its requests |
 | Versions | One write per batch | Shared entries, as in the proxy: the history check of a chaos run failed, because direct connections promise a version per write |
+
+## The end of a pipeline
+
+The first rule guessed from sizes: a burst of several requests and 512 bytes might continue. A shorter one that paused between two requests was duplicated by redis-rs or reordered by redis-py.
+
+| Option | Result |
+|---|---|
+| One `TIMEDOUT` before the first `MOVED`, so that the first error of a pipeline is final | The async redis-rs repeats for *any* retryable reply |
+| Refuse every client's first request after an old redirect | ioredis repeats it 100 ms later, behind newer writes: inversions in planned moves |
+| `ASK` to the server itself, whose `ASKING` marks a boundary | redis-py's transactions and plain connections never send it, and its async pool may send it on another connection. redis-rs has already repeated the write by then |
+| Refuse for a fixed time, as 0.3.0 did | Errors at each graceful stop: 629 failed pipelines in 12 restarts |
+| **redis-rs: hold until the client is silent** | Chosen. One delay of 250 ms at a stop, and one `TIMEDOUT` where forwarding is impossible |
+| **redis-py: refuse until it repeats a request alone** | Chosen. One more `TRYAGAIN`, which it repeats at once |
+
+Both rules need the library's name, because equal bytes call for opposite replies to ioredis and redis-py. The size heuristic is deleted.
+A held request at first got `TIMEDOUT` instead of `TRYAGAIN`, because a write waited behind it; the library workload under drains found that.
 
 ## What went wrong
 
