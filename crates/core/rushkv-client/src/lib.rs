@@ -19,6 +19,7 @@ pub use error::{CallError, Cause, is_retryable_error, parse_moved_error};
 pub use fence_table::FenceTable;
 pub use pipeline::{BatchId, Pipeline, ReplyAllowance, StepResult};
 pub use sans_io::{
-    CallReply, CallResult, ClientCore, ClientCounters, Request, ServerIndex, Transport, WriteId,
+    CallReply, CallResult, ClientCore, ClientCounters, MIN_REPLY_TIMEOUT, Request, ServerIndex, Transport,
+    WriteId,
 };
 pub use settings::{ClientSettings, Credentials};

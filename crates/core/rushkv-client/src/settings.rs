@@ -39,11 +39,10 @@ pub struct ClientSettings {
     pub credentials: Option<Credentials>,
     /// The time for which a call is retried. The default exceeds the 10 s that a reconfiguration may take.
     pub call_timeout: Duration,
-    /// If present, a write also fails once its partition has made no progress for this long. Long requests and
-    /// backpressure count as progress.
+    /// If present, a write also fails once it has had no reply for this long.
     // It is off by default, because a program that calls this client sends nothing again by itself. Set it below the timeout
     // of any caller that does. See `journal/reply-timeout.md`.
-    pub stall_timeout: Option<Duration>,
+    pub reply_timeout: Option<Duration>,
     /// The uncertain writes that later calls wait for. Clones of the settings share them.
     pub fences: FenceTable,
     /// A connection that leaves a handshake or a ping unanswered for this long is replaced. The value
@@ -87,7 +86,7 @@ impl ClientSettings {
             cluster: ClusterPin::default(),
             credentials: None,
             call_timeout: Duration::from_secs(15),
-            stall_timeout: None,
+            reply_timeout: None,
             fences: FenceTable::default(),
             connection_timeout: Duration::from_secs(1),
             expiry_margin: Duration::from_secs(30),

@@ -18,7 +18,7 @@ use crate::compat::deleted_queues::DeletedQueues;
 use crate::compat::forwarded_scans::ForwardedScans;
 use crate::compat::late_writes::ArrivalClock;
 use crate::compat::lost_watches::LostWatches;
-use crate::compat::outages::Outages;
+use crate::compat::reply_timeouts::ReplyTimeouts;
 use crate::compat::scan_cursors::ScanCursors;
 use crate::compat::superseded_writes::SupersededWrites;
 use crate::compat::undelivered_items::UndeliveredItems;
@@ -77,7 +77,7 @@ pub struct Server {
     /// For each partition whose long requests yield to short ones, the time at which it became free.
     pub(crate) long_queue_idle_times: BTreeMap<PartitionId, Instant>,
     pub(crate) uncommitted: UncommittedReplies,
-    pub(crate) outages: Outages,
+    pub(crate) reply_timeouts: ReplyTimeouts,
     pub(crate) deleted_queues: DeletedQueues,
     pub(crate) superseded_writes: SupersededWrites,
     pub(crate) undelivered_items: UndeliveredItems,
@@ -136,7 +136,7 @@ impl Server {
             uncommitted: UncommittedReplies::new(random.draw_u64()),
             topology: Topology::new(settings.replica_port_offset),
             departures: Departures::default(),
-            outages: Outages::default(),
+            reply_timeouts: ReplyTimeouts::default(),
             deleted_queues: DeletedQueues::default(),
             superseded_writes: SupersededWrites::default(),
             undelivered_items: UndeliveredItems::default(),
@@ -463,7 +463,7 @@ impl Server {
         self.next_sweep = self.now + SWEEP_INTERVAL;
         self.clients.expire_reset_connections(self.now);
         self.superseded_writes.retain_connections(|id| self.clients.get_connection(id).is_some());
-        self.measure_stalls();
+        self.advance_reply_timeouts();
         self.deleted_queues.expire_keys(self.now);
         self.expire_waiting_requests(host, self.now);
         self.expire_uncommitted_replies(host, self.now);
@@ -482,7 +482,7 @@ impl Server {
 
     /// Writes the replies of this turn, and passes the memory that this frees to whatever waits for it.
     fn flush_clients(&mut self, host: &mut dyn Host) {
-        self.clients.flush_connections(host, |id| self.waiting.wake_output_waiters(id, self.now));
+        self.clients.flush_connections(host, self.now, |id| self.waiting.wake_output_waiters(id, self.now));
         self.clients.admit_large_requests(host, self.now, self.waiting.has_queue(Wait::Memory));
         if self.clients.has_spare_memory() {
             self.waiting.wake_queue(Wait::Memory);

@@ -43,7 +43,7 @@ pub struct ServerSettings {
     pub max_requests_per_turn: usize,
     /// The execution time after which a turn yields to replication traffic.
     pub max_turn_duration: Duration,
-    /// How long a RESP request may wait for a stalled partition. It must be below the clients' timeouts.
+    /// How long a RESP pipeline with a write may wait for its next reply. It must be below the clients' timeouts.
     pub reply_timeout: Duration,
     /// How long any request may wait before it is refused with `TRYAGAIN`.
     pub hold_timeout: Duration,

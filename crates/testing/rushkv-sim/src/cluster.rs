@@ -284,8 +284,8 @@ impl Cluster {
         settings.max_requests_per_turn = tuning.max_requests_per_turn;
         settings.hold_timeout = Duration::from_millis(tuning.hold_timeout_ms);
         settings.write_timeout = Duration::from_millis(tuning.write_timeout_ms);
-        // The defaults have this ratio.
-        settings.reply_timeout = settings.hold_timeout * 3 / 8;
+        settings.reply_timeout =
+            tuning.reply_timeout_ms.map_or(settings.hold_timeout * 3 / 8, Duration::from_millis);
         settings
     }
 }

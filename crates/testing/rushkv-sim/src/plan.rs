@@ -110,6 +110,9 @@ pub struct Tuning {
     pub max_requests_per_turn: usize,
     pub hold_timeout_ms: u64,
     pub write_timeout_ms: u64,
+    /// By default it has the same ratio to `hold_timeout_ms` as in the server's defaults.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub reply_timeout_ms: Option<u64>,
     pub election_timeout_ms: u64,
     pub absence_timeout_ms: u64,
     pub replacement_timeout_ms: u64,

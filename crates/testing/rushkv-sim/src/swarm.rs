@@ -267,6 +267,7 @@ fn draw_tuning(random: &mut Random) -> Tuning {
         max_requests_per_turn: choose_value(random, &[1, 1_024, 1_024]),
         hold_timeout_ms: choose_value(random, &[short_hold_timeout_ms, 4_000]),
         write_timeout_ms: choose_value(random, &[500, 10_000]),
+        reply_timeout_ms: None,
         election_timeout_ms: choose_value(random, &[150, 200, 200, 400]),
         absence_timeout_ms: choose_value(random, &[600, 1_000]),
         replacement_timeout_ms: choose_value(random, &[1_000, 1_000, 2_500, 60_000]),

@@ -29,7 +29,8 @@ use super::tcp_state::TcpState;
 const AUTHENTICATION_TIMEOUT: Duration = Duration::from_secs(30);
 /// The longest wait for a reset, after a reply to a client whose input may have ended unnoticed.
 const RESET_TIMEOUT: Duration = Duration::from_secs(1);
-/// The interval at which a connection whose client is not reading checks whether its limits have risen.
+/// The interval at which a connection whose client is not reading checks whether its limits have risen, and one that waits
+/// for memory checks its reply timeout.
 const PRESSURE_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 /// The interval at which a connection of a stopping proxy checks whether it may close.
 const CLOSE_CHECK_INTERVAL: Duration = Duration::from_millis(5);
@@ -121,6 +122,8 @@ struct Connection<Stream> {
     has_unread_input: bool,
     authentication_timer: AuthenticationTimer,
     resend_risk: ResendRisk,
+    /// The time since which the client has waited for its next reply.
+    waiting_since: rushkv_types::Instant,
     stop_listener: StopListener,
     /// Whether the connection has noticed that the proxy is stopping. No request starts then.
     is_stopping: bool,
@@ -145,6 +148,7 @@ pub async fn serve_connection(
         has_unread_input: false,
         authentication_timer: AuthenticationTimer::default(),
         resend_risk: ResendRisk::default(),
+        waiting_since: read_clock(),
         stop_listener,
         is_stopping: false,
     };
@@ -173,13 +177,14 @@ impl<Stream: AsyncRead + AsyncWrite + Unpin> Connection<Stream> {
             }
             let (pressure, limits) = (self.account.get_pressure(), self.get_limits());
             self.session.requests.collect_replies(&mut self.socket.output);
+            let is_waiting = !self.session.requests.is_empty() && self.socket.output.get_byte_count() == 0;
             self.release_failed_slots()?;
             self.refuse_abandoned_writes()?;
             self.is_stopping = self.stop_listener.is_stopping();
             let stop =
                 if self.must_withhold_replies() { Stop::NeedsInput } else { self.execute_input(limits) };
             self.session.requests.metrics.finish_pass();
-            self.update_resend_risk();
+            self.update_reply_timeout(is_waiting);
             // A library that has not received the reply repeats its transaction without the watch.
             if self.session.has_finished_watch() && !self.socket.tcp_state.has_input_ended()? {
                 self.session.watches.end_watch();
@@ -212,9 +217,9 @@ impl<Stream: AsyncRead + AsyncWrite + Unpin> Connection<Stream> {
             let is_throttled = stop == Stop::Backpressure && pressure == Pressure::High;
             let needs_memory = is_throttled || !has_reply_memory || !has_input_memory;
             // Neither a call nor the client may wake this connection again.
-            let awaits_low_pressure =
-                pressure == Pressure::Moderate && self.socket.is_write_blocked && !has_input_room;
-            self.wait_for_progress(should_read, needs_memory, awaits_low_pressure).await?;
+            let needs_timer = !has_reply_memory
+                || pressure == Pressure::Moderate && self.socket.is_write_blocked && !has_input_room;
+            self.wait_for_progress(should_read, needs_memory, needs_timer).await?;
         }
     }
 
@@ -280,13 +285,20 @@ impl<Stream: AsyncRead + AsyncWrite + Unpin> Connection<Stream> {
         Ok(())
     }
 
-    /// Applies the reply timeout to the next reads if they may share a pipeline with a write.
-    fn update_resend_risk(&mut self) {
+    /// Gives the next calls the rest of the reply timeout, if they may share a pipeline with a write. `is_waiting` states that
+    /// the client has all replies before an unanswered request.
+    fn update_reply_timeout(&mut self, is_waiting: bool) {
+        let now = read_clock();
+        if !is_waiting {
+            self.waiting_since = now;
+        }
         if std::mem::take(&mut self.session.requests.has_new_write) {
             self.resend_risk.record_write();
         }
         if let Some(client) = &mut self.session.client {
-            client.fails_reads_in_stall = self.resend_risk.may_include_write(read_clock());
+            let timeout =
+                client.get_default_reply_timeout().filter(|_| self.resend_risk.may_include_write(now));
+            client.reply_timeout = timeout.map(|timeout| timeout.saturating_sub(now - self.waiting_since));
         }
     }
 
@@ -425,18 +437,17 @@ impl<Stream: AsyncRead + AsyncWrite + Unpin> Connection<Stream> {
     }
 
     /// Waits until bytes have been transferred, a call has finished or, if `needs_memory`, there is spare memory. If
-    /// `awaits_low_pressure`, it waits for at most [`PRESSURE_CHECK_INTERVAL`].
+    /// `needs_timer`, it waits for at most [`PRESSURE_CHECK_INTERVAL`].
     async fn wait_for_progress(
         &mut self,
         should_read: bool,
         needs_memory: bool,
-        awaits_low_pressure: bool,
+        needs_timer: bool,
     ) -> io::Result<()> {
         self.authentication_timer.update_state(self.session.is_authenticated());
         let mut spare_memory = needs_memory.then(|| Box::pin(self.account.wait_for_spare_memory()));
         let check_interval = if self.is_stopping { CLOSE_CHECK_INTERVAL } else { PRESSURE_CHECK_INTERVAL };
-        let mut check_timer =
-            (awaits_low_pressure || self.is_stopping).then(|| Box::pin(sleep(check_interval)));
+        let mut check_timer = (needs_timer || self.is_stopping).then(|| Box::pin(sleep(check_interval)));
         let mut read_bytes = 0;
         let is_idle = self.session.requests.is_empty() && self.socket.input.get_bytes().is_empty();
         poll_fn(|context| {

@@ -90,7 +90,7 @@ pub struct ProxyOptions {
     /// only within each slot. Caches need this, such as Django's `set_many`.
     #[arg(long)]
     allow_non_atomic: bool,
-    /// The time after which a write, or a command in its pipeline, fails if its partition makes no progress. Keep it 500 ms
+    /// The time without a reply after which a write and its pipeline fail. Keep it 500 ms
     /// below the timeout after which the clients' libraries send a request again.
     #[arg(long, value_name = "MILLISECONDS", default_value_t = DEFAULT_REPLY_TIMEOUT.as_millis() as u32, value_parser = clap::value_parser!(u32).range(1..))]
     reply_timeout: u32,
@@ -147,7 +147,7 @@ pub fn run_proxy(options: &ProxyOptions) -> anyhow::Result<()> {
     // The backpressure of the budget must start before the native client refuses calls.
     let limits = &mut frontend.cluster.settings;
     let reply_timeout = Duration::from_millis(options.reply_timeout.into());
-    (limits.stall_timeout, limits.call_timeout) =
+    (limits.reply_timeout, limits.call_timeout) =
         (Some(reply_timeout), limits.call_timeout.max(reply_timeout));
     let factor = (options.thread_memory as usize).div_ceil(limits.max_request_bytes);
     limits.max_call_count = limits.max_call_count.saturating_mul(factor);

@@ -4,7 +4,7 @@ use std::mem::take;
 use std::rc::Rc;
 use std::task::{Context, Poll};
 
-use rushkv_client::{BatchId, BatchSender, CallError, Client, Pipeline, ReplyAllowance, Request};
+use rushkv_client::{BatchId, BatchSender, CallError, Cause, Client, Pipeline, ReplyAllowance, Request};
 use rushkv_commands::{Command, CommandSpec};
 use rushkv_resp::{Protocol, ReplyWriter};
 use rushkv_types::Slot;
@@ -125,9 +125,21 @@ impl Requests {
     pub fn send_batches(&mut self, client: &Client, protocol: Protocol, allowance: ReplyAllowance) -> bool {
         self.pipeline.shrink_tables();
         let is_resp3 = protocol == Protocol::Resp3;
-        self.pipeline.send_batches(allowance, |request, id| {
+        let has_memory = self.pipeline.send_batches(allowance, |request, id| {
             client.submit_batch(Request { is_resp3, ..request }, id, &self.sender)
-        })
+        });
+        if !has_memory && client.reply_timeout.is_some_and(|timeout| timeout.is_zero()) {
+            let error =
+                CallError::NotApplied(Cause::TimedOut("the proxy has no memory for the reply".to_owned()));
+            self.pipeline.send_batches(
+                ReplyAllowance { total_bytes: 0, oldest_bytes: usize::MAX },
+                |_, id| {
+                    _ = self.sender.send((id, Err(error.clone())));
+                    None
+                },
+            );
+        }
+        has_memory
     }
 
     /// Records the results of all finished calls. It is ready if there was one.

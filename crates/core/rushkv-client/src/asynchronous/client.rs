@@ -56,8 +56,8 @@ pub struct Client {
     waiting_client: Arc<OnceLock<Client>>,
     /// Sends the abandonable calls. On shared connections, a backlog of other calls would delay their abandonment.
     abandoning_client: Arc<OnceLock<Client>>,
-    /// Sets [`Request::fails_in_stall`] for the calls of this handle.
-    pub fails_reads_in_stall: bool,
+    /// Sets [`Request::reply_timeout`] for the calls of this handle.
+    pub reply_timeout: Option<Duration>,
 }
 
 impl Client {
@@ -70,7 +70,7 @@ impl Client {
             turn_task,
             waiting_client: Arc::default(),
             abandoning_client: Arc::default(),
-            fails_reads_in_stall: false,
+            reply_timeout: None,
         }
     }
 
@@ -89,7 +89,7 @@ impl Client {
             let settings = &mut config.settings;
             (settings.hedges_reads, settings.spreads_hot_keys, settings.zone) = (false, false, None);
             // The latency of a blocking command says nothing about the server's load.
-            (settings.max_queue_delay, settings.stall_timeout) = (Duration::MAX, None);
+            (settings.max_queue_delay, settings.reply_timeout) = (Duration::MAX, None);
             Self::new(config)
         });
         let call_count = client.driver.lock_core().get_call_count();
@@ -147,11 +147,15 @@ impl Client {
     }
 
     fn submit_call(&self, request: Request<'_>, responder: Responder) -> Option<Envelope> {
-        let request =
-            Request { fails_in_stall: request.fails_in_stall || self.fails_reads_in_stall, ..request };
+        let request = Request { reply_timeout: request.reply_timeout.or(self.reply_timeout), ..request };
         let result =
             self.driver.update_core(|core, now| core.submit_identified_call(now, request, responder));
         result.map_err(|(responder, error)| send_response(responder, Err(error))).ok()?
+    }
+
+    /// Returns [`crate::ClientSettings::reply_timeout`].
+    pub fn get_default_reply_timeout(&self) -> Option<Duration> {
+        self.driver.config.settings.reply_timeout
     }
 
     /// Returns the counts of events.

@@ -6,7 +6,7 @@
 
 use rushkv_commands::PopSource;
 use rushkv_resp::native::{Batch, Envelope, ReadMode, Tag};
-use rushkv_types::{Epoch, Instant, Slot, Version};
+use rushkv_types::{Duration, Epoch, Instant, Slot, Version};
 
 use super::{Request, ServerIndex};
 use crate::fence_table::FenceGuard;
@@ -42,8 +42,6 @@ pub(super) enum Owner<Token> {
     Fence,
     /// See [`super::item_returns`].
     Return,
-    /// See [`super::stalls`].
-    Probe,
 }
 
 /// A read's second attempt, which runs beside the first under the same tag.
@@ -66,7 +64,7 @@ pub(super) struct CallState {
     pub is_write: bool,
     pub is_transaction: bool,
     pub is_resp3: bool,
-    pub fails_in_stall: bool,
+    pub reply_timeout: Option<Duration>,
     /// Whether an earlier attempt ended without proof that it was not applied.
     pub is_uncertain: bool,
     /// Whether a server refused the envelope as expired.
@@ -224,7 +222,7 @@ impl<Token> CallTable<Token> {
             is_write: request.is_write,
             is_transaction: request.is_transaction,
             is_resp3: request.is_resp3,
-            fails_in_stall: request.is_write || request.fails_in_stall,
+            reply_timeout: request.reply_timeout,
             needs_primary: request.is_write
                 || !request.watches.as_bytes().is_empty()
                 || request.watch_version.is_some(),

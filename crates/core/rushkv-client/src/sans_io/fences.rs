@@ -121,7 +121,7 @@ impl<Token> ClientCore<Token> {
         self.send_returns(now);
         while let Some(envelope) = self.fences.unsent.pop() {
             let partition_index = self.fences.unanswered[&envelope.sequence].0.scope.partition_index;
-            self.submit_partition_call(now, partition_index, Owner::Fence, Some(envelope));
+            self.submit_fence(now, partition_index, envelope);
         }
         if self.fences.has_new_answer || (is_tick && !self.fences.answered.is_empty()) {
             let calls = self.calls.iter_calls().map(|index| self.calls.get_call(index));
@@ -135,24 +135,15 @@ impl<Token> ClientCore<Token> {
         }
     }
 
-    /// Starts the call of a fence with its `envelope`, or else that of a stall probe.
-    pub(super) fn submit_partition_call(
-        &mut self,
-        now: Instant,
-        partition_index: usize,
-        owner: Owner<Token>,
-        envelope: Option<Envelope>,
-    ) -> CallIndex {
-        let (is_write, mut commands) = (envelope.is_some(), Vec::new());
-        let subcommand = if is_write { "FENCE" } else { "STALL" };
-        encode_request(&mut commands, &["RKV.PARTITION", &partition_index.to_string(), subcommand]);
+    /// Starts the call of a fence with its `envelope`.
+    fn submit_fence(&mut self, now: Instant, partition_index: usize, envelope: Envelope) {
+        let mut commands = Vec::new();
+        encode_request(&mut commands, &["RKV.PARTITION", &partition_index.to_string(), "FENCE"]);
         let slot = get_slot_range(PartitionId(partition_index as u32), self.partitions.len() as u32).start;
-        let request = Request { slot, is_write, commands: &commands, ..Request::default() };
-        let index = self.calls.insert_call(&request, now + self.settings.call_timeout, owner);
+        let request = Request { slot, is_write: true, commands: &commands, ..Request::default() };
+        let index = self.calls.insert_call(&request, now + self.settings.call_timeout, Owner::Fence);
         let call = self.calls.get_call_mut(index);
-        (call.envelope, call.is_uncertain, call.needs_primary) = (envelope, is_write, true);
-        call.is_fence = is_write;
+        (call.envelope, call.is_uncertain, call.is_fence) = (Some(envelope), true, true);
         self.route_call(index);
-        index
     }
 }

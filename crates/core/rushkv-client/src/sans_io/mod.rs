@@ -42,9 +42,9 @@ mod link;
 mod members;
 mod pacing;
 mod receive;
+mod reply_timeouts;
 mod sessions;
 mod sharing;
-mod stalls;
 mod timers;
 mod window;
 
@@ -67,9 +67,10 @@ use self::hot_slots::HotSlots;
 use self::item_returns::UnsentReturn;
 use self::link::{Link, LinkState};
 use self::members::KnownBackups;
+pub use self::reply_timeouts::MIN_REPLY_TIMEOUT;
+use self::reply_timeouts::ReplyTimeouts;
 use self::sessions::{ClusterClock, SessionSlots};
 use self::sharing::RecentReads;
-use self::stalls::Stalls;
 use crate::{CallError, Cause, ClientSettings};
 
 /// Identifies a server address within one client. See [`ClientCore::get_server_address`].
@@ -109,8 +110,8 @@ pub struct Request<'a> {
     pub is_transaction: bool,
     /// Selects RESP3 rather than RESP2 for the reply.
     pub is_resp3: bool,
-    /// Whether [`ClientSettings::stall_timeout`] applies although this is a read.
-    pub fails_in_stall: bool,
+    /// Replaces the value of [`ClientSettings::reply_timeout`], if that is present, and also applies it to a read.
+    pub reply_timeout: Option<Duration>,
     /// The versions that a transaction requires.
     pub watches: Watches<'a>,
     /// A committed version of the partition. A watch of an absent key fails if the key was deleted after it.
@@ -209,7 +210,7 @@ pub struct ClientCore<Token> {
     abandoned_calls: Vec<Tag>,
     fences: Fences,
     unsent_returns: Vec<UnsentReturn>,
-    stalls: Stalls,
+    reply_timeouts: ReplyTimeouts,
     /// Whether a route changed or a connection was lost since calls were last checked against both.
     needs_reroute: bool,
     next_tick_at: Instant,
@@ -247,7 +248,7 @@ impl<Token> ClientCore<Token> {
             abandoned_calls: Vec::new(),
             fences: Fences::default(),
             unsent_returns: Vec::new(),
-            stalls: Stalls::default(),
+            reply_timeouts: ReplyTimeouts::default(),
             needs_reroute: false,
             next_tick_at: Instant::ZERO,
             last_rotation_at: Instant::ZERO,
@@ -291,6 +292,9 @@ impl<Token> ClientCore<Token> {
         {
             return Err((token, CallError::NotApplied(Cause::QueueFull)));
         }
+        let reply_timeout = (self.settings.reply_timeout)
+            .and_then(|timeout| request.reply_timeout.or(request.is_write.then_some(timeout)));
+        let request = Request { reply_timeout, ..request };
         let is_fenced = self.is_fenced(request.slot, request.commands);
         let hash =
             (self.settings.shares_reads && !is_fenced).then(|| RecentReads::compute_hash(&request)).flatten();
@@ -565,7 +569,6 @@ impl<Token> ClientCore<Token> {
                 return;
             }
             (Owner::Fence | Owner::Return, _) => {}
-            (Owner::Probe, _) => self.finish_probe(partition_index, &result),
         }
         if let Some(envelope) = envelope {
             self.partitions[partition_index].session_slots.release_slot(envelope.session_slot);

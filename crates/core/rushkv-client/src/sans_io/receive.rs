@@ -232,7 +232,7 @@ impl<Token> ClientCore<Token> {
             if can_renew_expiry || code == b"UNCERTAIN" || is_retryable_error(reply) {
                 call.was_expired |= can_renew_expiry;
                 self.last_obstacle = get_error_text(reply);
-                if self.is_stalled_by_clocks(index) {
+                if self.has_waited_for_clocks(index) {
                     return self.expire_call(index, complete);
                 }
                 self.get_next_retry_time(index).get_or_insert(now);

@@ -65,7 +65,10 @@ impl<Token> ClientCore<Token> {
         let is_shareable = self.is_unsent(call)
             && now - self.get_submission_time(call) <= MAX_SHARED_AGE
             && call.request == request.commands
-            && call.fails_in_stall == request.fails_in_stall
+            && match (call.reply_timeout, request.reply_timeout) {
+                (Some(timeout), Some(other)) => timeout.abs_diff(other) <= MAX_SHARED_AGE,
+                (timeout, other) => timeout == other,
+            }
             && (call.slot, call.batch, call.is_write) == (request.slot, request.batch, false)
             && (call.is_resp3, call.is_transaction) == (request.is_resp3, request.is_transaction)
             && (self.calls.count_sharing_reads(index) > 0 || are_commands_repeatable(request.commands));

@@ -30,7 +30,7 @@ impl<Token> ClientCore<Token> {
         let is_tick = now >= self.next_tick_at;
         if is_tick {
             self.shed_queued_calls(complete);
-            self.check_stalls(now, complete);
+            self.check_reply_timeouts(now, complete);
         }
         self.fail_abandoned_calls(complete);
         self.advance_fences(now, is_tick);

@@ -35,8 +35,6 @@ pub struct Server {
     pub held_partition: Option<usize>,
     /// It reads one frame per connection and millisecond.
     pub is_slow: bool,
-    /// It reports that its partitions make no progress.
-    pub is_stalled: bool,
     /// It executes the frames of one millisecond in reverse order.
     pub reverses_frames: bool,
     pub clock_offset_ms: i64,
@@ -295,10 +293,6 @@ impl Cluster {
         let wall_time = self.get_wall_time();
         let (server, state) = (&mut self.servers[server_index], &mut self.partitions[partition]);
         server.call_count += 1;
-        if subcommand == Some(b"STALL") {
-            let reply = if server.is_stalled { "$-1\r\n" } else { ":0\r\n" };
-            return native::write_reply(output, call.tag, Version::NONE, reply.as_bytes());
-        }
         if server.held_partition == Some(partition) {
             return;
         }

@@ -3,7 +3,7 @@
 mod cluster;
 mod pipelines;
 mod reads;
-mod stalls;
+mod reply_timeouts;
 
 use rushkv_client::{CallError, Cause, ClusterPin, Request};
 use rushkv_types::{Duration, PartitionId, Random, get_slot_range};

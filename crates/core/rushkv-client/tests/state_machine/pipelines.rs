@@ -295,7 +295,7 @@ fn random_faults_keep_each_slot_in_order_and_exactly_once() {
         let cluster = Cluster::new(seed, |settings| {
             (settings.call_timeout, settings.expiry_margin) =
                 (Duration::from_secs(1), Duration::from_millis(100));
-            settings.stall_timeout = (seed % 2 == 1).then_some(Duration::from_millis(200));
+            settings.reply_timeout = (seed % 2 == 1).then_some(Duration::from_millis(200));
         });
         let mut random = Random::new(!seed);
         let mut caller = Caller::new(cluster, [2_000, 100_000, 8 << 20][seed as usize % 3]);

@@ -225,6 +225,11 @@ impl Server {
             || self.arrival_clock.adjust_time(self.now) < header.start_deadline
         {
             Continue(())
+        } else if self.reply_timeouts.has_timed_out(&self.clients, header.origin.connection) {
+            // Its commit could coincide with the timeout of its library.
+            let reason = "was not reached within --reply-timeout";
+            self.refuse_request(host, header.origin, header.partition, reason);
+            Break(None)
         } else if connection.has_input_ended {
             host.count_event("server_abandoned_write_refused");
             self.refuse_request(

@@ -119,12 +119,6 @@ impl UncommittedReplies {
         Self { queues: create_hash_map(seed), orphans: BTreeMap::new(), reply_count: 0 }
     }
 
-    /// Yields the partitions that have replies, some of them twice.
-    pub(crate) fn iter_partitions(&self) -> impl Iterator<Item = PartitionId> {
-        let queues = self.queues.iter().chain(&self.orphans);
-        queues.filter(|(_, queue)| !queue.is_empty()).map(|(&partition, _)| partition)
-    }
-
     pub(crate) fn get_reply_count(&self) -> usize {
         self.reply_count
     }
@@ -171,7 +165,7 @@ impl Server {
         if let Dependency::OwnEntry(entry) = dependency
             && is_tunnel(reply.origin.connection)
         {
-            self.outages.record_uncertain_write(header.partition, entry.version);
+            self.reply_timeouts.record_uncertain_write(header.partition, entry.version);
         }
         self.waiting.add_uncommitted_reply(reply.origin, header.partition);
         self.uncommitted.reply_count += 1;
@@ -279,21 +273,18 @@ impl Server {
                 .is_some_and(|connection| connection.stalled_reply_bytes >= self.clients.limits.output_bytes)
     }
 
-    /// Gives up on the replies that have waited at the time `now` for `write_timeout`, or for `reply_timeout` in a stall.
+    /// Gives up on the replies that have waited at the time `now` for `write_timeout`, or are overdue.
     pub(crate) fn expire_uncommitted_replies(&mut self, host: &mut dyn Host, now: Instant) {
         let (mut expired_replies, is_draining) = (Vec::new(), self.is_draining());
         let UncommittedReplies { queues, orphans, .. } = &mut self.uncommitted;
         for (&partition, queue) in queues.iter_mut().chain(orphans.iter_mut()) {
             let ServerSettings { reply_timeout, write_timeout, .. } = self.settings;
-            let has_outage = self.outages.get_stall_duration(partition) >= reply_timeout;
             let is_expired = |reply: &UncommittedReply| {
-                now - reply.executed_at >= write_timeout
-                    || (has_outage
-                        && now - reply.received_at >= reply_timeout
-                        && (is_draining
-                            || (!reply.can_block && self.clients.risks_resend(reply.origin, now))))
+                now - reply.executed_at >= if is_draining { reply_timeout } else { write_timeout }
+                    || (!reply.can_block
+                        && self.reply_timeouts.is_overdue(&self.clients, reply.origin, reply.received_at))
             };
-            if queue.iter().take(if has_outage { usize::MAX } else { 1 }).any(is_expired) {
+            if queue.iter().any(is_expired) {
                 link_next_writes(queue);
                 let expired: VecDeque<_>;
                 (expired, *queue) = std::mem::take(queue).into_iter().partition(is_expired);
@@ -382,7 +373,7 @@ impl Server {
             _ => {
                 self.counters.uncertain_writes += u64::from(!reply.is_exactly_once);
                 if reply.origin.is_ordered() {
-                    self.outages.record_uncertain_write(partition, reply.dependency.get_version());
+                    self.reply_timeouts.record_uncertain_write(partition, reply.dependency.get_version());
                 }
                 let message = format!(
                     "UNCERTAIN partition {partition} did not confirm the write; it may or may not be applied"

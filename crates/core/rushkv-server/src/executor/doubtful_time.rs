@@ -17,9 +17,8 @@ impl Server {
     ) -> Option<Wait> {
         host.count_event("server_doubtful_time");
         let age = self.now - header.received_at;
-        // A library must not send a write again while it waits. Only the proxy knows whether a native call has such a write.
-        let is_overdue = age >= self.settings.reply_timeout
-            && (!header.origin.is_ordered() || self.clients.risks_resend(header.origin, self.now));
+        // The proxy must get this reason before its own reply timeout, after which a write would be uncertain.
+        let is_overdue = !header.origin.is_ordered() && age >= self.settings.reply_timeout * 3 / 4;
         if !is_overdue && self.replicator.get_wall_clock().may_doubt_end_soon(age) {
             // The interval may be wide only because an idle server compares no clocks.
             self.replicator.watch_peers();

@@ -269,7 +269,7 @@ impl Server {
         let wait = self.execute_operation(
             host,
             request,
-            sees_pending || self.outages.follows_uncertain_write(header),
+            sees_pending || self.reply_timeouts.follows_uncertain_write(header),
         );
         if is_write && wait.is_none() {
             self.superseded_writes.record_write(request);

@@ -12,8 +12,10 @@ use rushkv_types::driver::ConnectionId;
 use rushkv_types::{Duration, Instant, PartitionId, Slot, Version};
 
 use crate::admin::monitoring::RequestTiming;
+use crate::compat::reply_timeouts::ReplyTimeouts;
 use crate::executor::blocking::BlockingOrder;
 use crate::forwarding::pipelines::PipelinePosition;
+use crate::frontend::clients::Clients;
 use crate::frontend::local::CommandResult;
 use crate::frontend::reply_queue::ReplyIndex;
 
@@ -253,9 +255,9 @@ impl ParkedRequest {
     }
 
     /// Lets later writes pass this one, the longer the more of its connection's requests already wait. A client that
-    /// writes little then does not wait for the backlog of a bulk load, which still advances within `hold_timeout`.
-    pub(crate) fn yield_to_lighter_connections(&mut self, parked_bytes: usize, hold_timeout: Duration) {
-        let max_delay = hold_timeout * 3 / 4;
+    /// writes little then does not wait for the backlog of a bulk load, which still advances within `reply_timeout`.
+    pub(crate) fn yield_to_lighter_connections(&mut self, parked_bytes: usize, reply_timeout: Duration) {
+        let max_delay = reply_timeout / 2;
         self.yield_duration =
             max_delay * parked_bytes.min(BULK_BACKLOG_BYTES) as u32 / BULK_BACKLOG_BYTES as u32;
     }
@@ -268,6 +270,12 @@ impl ParkedRequest {
     /// Returns whether the request is a blocking command outside a transaction.
     pub(crate) fn can_block(&self) -> bool {
         self.index_bytes.is_some()
+    }
+
+    /// See [`ReplyTimeouts::is_overdue`].
+    #[inline]
+    pub(crate) fn is_overdue(&self, timeouts: &ReplyTimeouts, clients: &Clients) -> bool {
+        !self.can_block() && timeouts.is_overdue(clients, self.header.origin, self.header.received_at)
     }
 
     /// Checks that the keys of a blocking command fit into the client buffers once they are indexed.

@@ -409,7 +409,7 @@ impl Server {
     }
 
     /// Runs `RKV.PARTITION partition (DBSIZE | FLUSHALL | VERSION | SCAN cursor [options])`. Only `FLUSHALL` uses `envelope`.
-    /// [`crate::compat::outages`] has `STALL` and `FENCE`. `LOSTWATCHES session_id age_us` is [`Self::submit_watch_check`].
+    /// [`crate::compat::reply_timeouts`] has `FENCE`. `LOSTWATCHES session_id age_us` is [`Self::submit_watch_check`].
     pub(crate) fn submit_partition_command(
         &mut self,
         host: &mut dyn Host,
@@ -421,9 +421,6 @@ impl Server {
         match arguments {
             [_, _, name, command @ ..] if name.eq_ignore_ascii_case(b"return") && !command.is_empty() => {
                 return self.submit_item_return(host, origin, envelope, command);
-            }
-            [_, _, name] if name.eq_ignore_ascii_case(b"stall") => {
-                return self.send_stall_duration(host, origin, partition);
             }
             [_, _, name] if name.eq_ignore_ascii_case(b"fence") => {
                 return self.submit_fence(host, origin, partition, envelope);

@@ -23,11 +23,10 @@ use rushkv_types::{Duration, Instant, PartitionId, Slot, Version};
 
 use crate::admission::long_requests::{NATIVE_QUEUE_TIMEOUT, ScriptRefusals};
 use crate::compat::late_writes::MIN_FREEZE_DURATION;
-use crate::compat::outages::Outages;
 use crate::executor::backup_reads::NATIVE_READ_TIMEOUT;
 use crate::executor::blocking::BlockedRequests;
-use crate::executor::request::{Destination, Operation, Origin, ParkedRequest, Request, RequestHeader};
-use crate::frontend::clients::{Clients, LARGE_TRANSFER_BYTES};
+use crate::executor::request::{Destination, Operation, Origin, ParkedRequest, Request};
+use crate::frontend::clients::LARGE_TRANSFER_BYTES;
 use crate::frontend::connection::Barrier;
 use crate::{HashMap, Server, ServerSettings, create_hash_map};
 
@@ -172,12 +171,6 @@ impl WaitingRequests {
         if let Some(request) = self.loading.get_mut(&ticket) {
             request.progressed_at = now;
         }
-    }
-
-    /// Yields the partition of each queue and of each request that waits for the store, with repetitions.
-    pub(crate) fn iter_partitions(&self) -> impl Iterator<Item = PartitionId> {
-        let first_requests = self.queues.values().filter_map(|queue| queue.requests.front());
-        first_requests.chain(self.loading.values()).map(|request| request.header.partition)
     }
 
     pub(crate) fn get_request_count(&self) -> usize {
@@ -430,20 +423,8 @@ impl WaitingRequests {
 }
 
 /// Returns the time after which `request` is refused if it waits for `wait`.
-fn get_timeout(
-    (settings, outages, clients): (&ServerSettings, &Outages, &Clients),
-    wait: Wait,
-    request: &ParkedRequest,
-    now: Instant,
-) -> Duration {
-    let RequestHeader { origin, partition, .. } = request.header;
-    match (wait, origin.destination) {
-        _ if outages.get_stall_duration(partition) >= settings.reply_timeout
-            && !request.can_block()
-            && clients.risks_resend(origin, now) =>
-        {
-            settings.reply_timeout
-        }
+fn get_timeout(settings: &ServerSettings, wait: Wait, request: &ParkedRequest) -> Duration {
+    match (wait, request.header.origin.destination) {
         // The native client would retry at once, and the request would only lose its position.
         (Wait::LongQueue(_), Destination::Tag(_)) => NATIVE_QUEUE_TIMEOUT,
         (Wait::Confirmation(_) | Wait::Route(_), Destination::Tag(_))
@@ -494,7 +475,7 @@ impl Server {
             connection.barrier = Barrier::BlockingCommand;
         }
         request.commands.iter().for_each(|&command| self.scripts.remember_script(command));
-        parked.yield_to_lighter_connections(connection.parked_bytes, self.settings.hold_timeout);
+        parked.yield_to_lighter_connections(connection.parked_bytes, self.settings.reply_timeout);
         if parked.is_write {
             connection.resend_risk.record_write();
         }
@@ -623,13 +604,8 @@ impl Server {
             None => self.release_request(&request),
             Some(wait)
                 if !matches!(wait, Wait::Output(_) | Wait::Keys)
-                    && self.now - waiting_since
-                        >= get_timeout(
-                            (&self.settings, &self.outages, &self.clients),
-                            wait,
-                            &request,
-                            self.now,
-                        ) =>
+                    && (self.now - waiting_since >= get_timeout(&self.settings, wait, &request)
+                        || request.is_overdue(&self.reply_timeouts, &self.clients)) =>
             {
                 self.expire_request(host, wait, &request)
             }
@@ -709,9 +685,9 @@ impl Server {
         let is_abandoned = |request: &ParkedRequest| {
             has_abandoned_requests && self.clients.get_connection(request.header.origin.connection).is_none()
         };
+        let is_overdue = |request: &ParkedRequest| request.is_overdue(&self.reply_timeouts, &self.clients);
         let is_expired = |wait, request: &ParkedRequest| {
-            now - request.progressed_at
-                >= get_timeout((&self.settings, &self.outages, &self.clients), wait, request, now)
+            now - request.progressed_at >= get_timeout(&self.settings, wait, request) || is_overdue(request)
         };
         let loads = self
             .waiting
@@ -719,7 +695,6 @@ impl Server {
             .extract_if(|&ticket, request| is_expired(Wait::Load(ticket), request) || is_abandoned(request));
         let mut removed: Vec<_> = loads.map(|(ticket, request)| (Wait::Load(ticket), request)).collect();
         let mut held_partitions = Vec::new();
-        let has_outage = self.outages.has_stall(self.settings.reply_timeout);
         self.waiting.queues.retain(|&wait, WaitQueue { requests, .. }| {
             // These queues are not in the order of their timeouts, so any request may expire first.
             let is_unordered = matches!(
@@ -729,10 +704,14 @@ impl Server {
                     | Wait::LearnerPacing(..)
                     | Wait::Precedence(_)
                     | Wait::Clocks
-            ) || (has_outage && matches!(wait, Wait::Route(_) | Wait::Confirmation(_)));
-            let is_ended =
-                |request: &ParkedRequest| is_abandoned(request) || is_unordered && is_expired(wait, request);
-            if (has_abandoned_requests || is_unordered) && requests.iter().any(is_ended) {
+            );
+            let has_reply_timeout = !matches!(wait, Wait::Output(_));
+            let is_ended = |request: &ParkedRequest| {
+                is_abandoned(request)
+                    || is_unordered && is_expired(wait, request)
+                    || has_reply_timeout && is_overdue(request)
+            };
+            if requests.iter().any(is_ended) {
                 let ended: VecDeque<_>;
                 (ended, *requests) = std::mem::take(requests).into_iter().partition(is_ended);
                 removed.extend(ended.into_iter().map(|request| (wait, request)));
@@ -760,6 +739,7 @@ impl Server {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::executor::request::RequestHeader;
 
     fn create_request(arrival: u64) -> ParkedRequest {
         let header = RequestHeader {
@@ -817,7 +797,7 @@ mod tests {
         let mut waiting = WaitingRequests::new(1);
         for (arrival_ms, parked_bytes) in [(0, 8 << 20), (1_000, 1 << 20), (2_000, 1 << 10), (3_500, 0)] {
             let mut request = create_request(arrival_ms * 1_000_000);
-            request.yield_to_lighter_connections(parked_bytes, Duration::from_secs(4));
+            request.yield_to_lighter_connections(parked_bytes, Duration::from_secs(6));
             waiting.enqueue_request(Wait::WriteCapacity(PartitionId::FIRST), request);
         }
         waiting.wake_partition(PartitionId::FIRST);

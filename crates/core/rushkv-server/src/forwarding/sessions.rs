@@ -236,7 +236,9 @@ impl Server {
                 map.partitions[partition].iter_members().filter_map(|each| map.stores.get(&each.store));
             let settings = ClientSettings {
                 call_timeout: self.settings.hold_timeout,
-                stall_timeout: Some(self.settings.reply_timeout),
+                reply_timeout: Some(self.settings.reply_timeout),
+                // A tunnel shows the loss of its last message only by its silence. The call is repeated before it is late.
+                connection_timeout: self.settings.late_write_timeout / 2,
                 subscription_count: 1,
                 // The limits of the connections bound the calls.
                 max_queue_delay: Duration::MAX,
@@ -425,13 +427,15 @@ impl Server {
             return true;
         }
         let allowance = self.compute_reply_allowance(id, *reserved_bytes);
+        let reply_timeout = self.compute_reply_timeout(id);
         let Sessions { sessions, clients, .. } = &mut self.forwarding.sessions;
         let session = sessions.get_mut(&id).expect("the connection has a session");
         let client = clients.get_mut(&session.user).expect("a session has a client");
         let (former_bytes, mut failures) = (session.pipeline.get_reply_bytes(), Vec::new());
         session.pipeline.send_batches(allowance, |request, batch| {
             let token = CallToken { connection: id, session_number: session.number, batch };
-            let request = rushkv_client::Request { is_resp3: session.protocol == Protocol::Resp3, ..request };
+            let is_resp3 = session.protocol == Protocol::Resp3;
+            let request = rushkv_client::Request { is_resp3, reply_timeout, ..request };
             let result = match session.is_abandoned {
                 true => Err((token, CallError::NotApplied(Cause::Abandoned))),
                 false => client.core.submit_identified_call(self.now, request, token),

@@ -312,12 +312,13 @@ impl Clients {
     pub(crate) fn flush_connections(
         &mut self,
         host: &mut dyn Host,
+        now: Instant,
         mut wake_output_waiters: impl FnMut(ConnectionId),
     ) {
         std::mem::take(&mut self.unflushed).into_iter().for_each(|id| _ = self.modify_connection(id));
         let mut dirty = std::mem::take(&mut self.dirty);
         for id in dirty.drain(..) {
-            if self.flush_connection(host, id) {
+            if self.flush_connection(host, id, now) {
                 wake_output_waiters(id);
             }
             self.schedule_connection(id);
@@ -439,7 +440,7 @@ impl Clients {
     }
 
     /// Returns whether the connection's output waiters should run again.
-    fn flush_connection(&mut self, host: &mut dyn Host, id: ConnectionId) -> bool {
+    fn flush_connection(&mut self, host: &mut dyn Host, id: ConnectionId, now: Instant) -> bool {
         let Some(connection) = self.connections.get_mut(&id) else { return false };
         connection.is_dirty = false;
         let mut written_bytes = 0;
@@ -449,6 +450,7 @@ impl Clients {
                 break;
             }
             let bytes = connection.output.get_sendable();
+            connection.reply_times.record_output(bytes, now);
             let bytes = &bytes[..bytes.len().min(MAX_WRITE_BYTES_PER_TURN - written_bytes)];
             let started_at = (bytes.len() >= LARGE_OUTPUT_BYTES).then(|| host.read_clock());
             let accepted_bytes = match &mut connection.tunnel {
@@ -464,6 +466,7 @@ impl Clients {
         self.output_bytes += written_bytes as u64;
         let unsent_bytes = connection.output.get_sendable_bytes();
         let is_drained = unsent_bytes == 0 && connection.output.get_reservation_count() == 0;
+        connection.reply_times.record_flush(!is_drained || connection.has_backlog, now);
         let is_over_limit = connection.identity == Identity::Unauthenticated
             && unsent_bytes > 0
             && connection.get_memory_bytes() > 4 * MAX_UNAUTHENTICATED_BYTES;

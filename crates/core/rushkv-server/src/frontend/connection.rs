@@ -7,6 +7,7 @@ use rushkv_types::Instant;
 use crate::compat::abandoned_pops::PopState;
 use crate::compat::input_ages::InputAges;
 use crate::compat::keyspace_scope::Assignment;
+use crate::compat::reply_timeouts::ReplyTimes;
 use crate::compat::resend_risk::ResendRisk;
 use crate::executor::tasks::Task;
 use crate::forwarding::pipelines::Pipelines;
@@ -146,6 +147,7 @@ pub(crate) struct Connection {
     pub charged_bytes: usize,
     pub pops: PopState,
     pub resend_risk: ResendRisk,
+    pub reply_times: ReplyTimes,
     /// The primaries in the last reply to `CLUSTER NODES`.
     pub listed_assignment: Option<Assignment>,
     pub pipelines: Pipelines,

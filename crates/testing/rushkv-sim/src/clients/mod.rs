@@ -132,7 +132,7 @@ impl Clients {
                 let mut settings = ClientSettings::new(addresses.collect());
                 settings.call_timeout = Duration::from_millis(timeout_ms);
                 if index.is_multiple_of(2) && timeout_ms < AUDITOR_TIMEOUT_MS {
-                    settings.stall_timeout = Some(settings.call_timeout / 4);
+                    settings.reply_timeout = Some(settings.call_timeout / 4);
                 }
                 if is_auditor {
                     // Scripts observe the primary through the auditor, request by request.

@@ -211,6 +211,7 @@ fn write_behind_woken_clients_is_refused_after_the_hold_timeout() {
     run_adjusted_script(
         |plan| {
             (plan.tuning.hold_timeout_ms, plan.tuning.max_requests_per_turn) = (100, 1);
+            plan.tuning.reply_timeout_ms = Some(4_000);
             plan.hardware.event_cost_ns = 1_000_000;
         },
         |script| {

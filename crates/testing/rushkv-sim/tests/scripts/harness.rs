@@ -64,6 +64,7 @@ fn create_plan(seed: u64) -> Plan {
         max_requests_per_turn: 1_024,
         hold_timeout_ms: 4_000,
         write_timeout_ms: 10_000,
+        reply_timeout_ms: None,
         election_timeout_ms: 200,
         absence_timeout_ms: 1_000,
         replacement_timeout_ms: 60_000,

@@ -274,7 +274,7 @@ fn write_does_not_start_from_the_long_queue_after_its_input_has_ended() {
     // Each of these writes needs a job and four fragments, and the slow disks commit few entries per second.
     run_adjusted_script(
         |plan| {
-            plan.tuning.page_elements = 2;
+            (plan.tuning.page_elements, plan.tuning.reply_timeout_ms) = (2, Some(4_000));
             (plan.tuning.min_failure_timeout_ms, plan.tuning.max_failure_timeout_ms) = (400, 400);
         },
         |script| {

@@ -1,9 +1,9 @@
-//! Requests whose partition makes no progress get a reply before a library would send them again.
+//! Writes get a reply before a library would send them again.
 
-use rushkv_sim::driver::{LinkEffect, MILLISECOND};
-use rushkv_sim::plan::FaultKind;
+use rushkv_sim::driver::{EngineOperation, LinkEffect, MILLISECOND};
+use rushkv_sim::plan::{FaultKind, Plan};
 
-use crate::harness::{MANAGERS, Script, run_adjusted_script, run_script};
+use crate::harness::{MANAGERS, run_adjusted_script, run_script};
 
 /// Jedis has the shortest timeout after which a library sends a request again.
 const LIBRARY_TIMEOUT_MS: u64 = 2_000;
@@ -42,26 +42,26 @@ fn read_of_another_connection_does_not_pass_an_uncertain_write() {
     });
 }
 
+/// Makes writes of 40 kB long requests, which keep their members.
+fn use_long_writes(plan: &mut Plan) {
+    plan.tuning.page_elements = 2;
+    (plan.tuning.min_failure_timeout_ms, plan.tuning.max_failure_timeout_ms) = (400, 400);
+}
+
 #[test]
 fn pipeline_that_keeps_committing_outlasts_the_reply_timeout() {
-    run_adjusted_script(
-        |plan| {
-            plan.tuning.page_elements = 2;
-            (plan.tuning.min_failure_timeout_ms, plan.tuning.max_failure_timeout_ms) = (400, 400);
-        },
-        |script| {
-            let members = script.get_members();
-            let sessions = [(); 20].map(|()| script.open_session(members[0]));
-            script.inject_fault(&members, FaultKind::SlowDiskMs(25), 5_000);
-            let start_time = script.simulation.world.now;
-            for (index, &session) in sessions.iter().enumerate() {
-                script.send_lines(session, &format!("SET {{t}}:{index} {}", "x".repeat(40_000)));
-            }
-            assert_eq!(sessions.map(|session| script.read_session_text(session)), ["OK"; 20]);
-            let duration_ms = (script.simulation.world.now - start_time) / MILLISECOND;
-            assert!(duration_ms > LIBRARY_TIMEOUT_MS, "the writes took only {duration_ms} ms");
-        },
-    );
+    run_adjusted_script(use_long_writes, |script| {
+        let members = script.get_members();
+        let session = script.open_session(members[0]);
+        script.inject_fault(&members, FaultKind::SlowDiskMs(25), 5_000);
+        let start_time = script.simulation.world.now;
+        for index in 0..20 {
+            script.send_lines(session, &format!("SET {{t}}:{index} {}", "x".repeat(40_000)));
+        }
+        assert_eq!([(); 20].map(|()| script.read_session_text(session)), ["OK"; 20]);
+        let duration_ms = (script.simulation.world.now - start_time) / MILLISECOND;
+        assert!(duration_ms > LIBRARY_TIMEOUT_MS, "the writes took only {duration_ms} ms");
+    });
 }
 
 #[test]
@@ -79,19 +79,47 @@ fn write_in_flight_survives_a_freeze_of_the_whole_cluster() {
 }
 
 #[test]
-#[should_panic(expected = "the library would have sent the write again")]
-fn known_issue_write_in_the_queue_of_long_requests_starts_after_the_library_timeout() {
-    let script = &mut Script::start_cluster(1, |plan| {
-        plan.tuning.page_elements = 2;
-        (plan.tuning.min_failure_timeout_ms, plan.tuning.max_failure_timeout_ms) = (400, 400);
+fn write_in_the_queue_of_long_requests_is_answered_before_the_library_timeout() {
+    run_adjusted_script(use_long_writes, |script| {
+        let members = script.get_members();
+        let sessions = [(); 24].map(|()| script.open_session(members[0]));
+        script.inject_fault(&members, FaultKind::SlowDiskMs(25), 5_000);
+        for (index, &session) in sessions.iter().enumerate() {
+            script.send_lines(session, &format!("APPEND {{t}}:{index} {}", "x".repeat(40_000)));
+        }
+        script.run_for(LIBRARY_TIMEOUT_MS - 200);
+        let has_reply = |session| !script.simulation.operator.sessions[session].0.is_empty();
+        assert!(sessions.iter().all(has_reply), "the library would have sent the write again");
+        script.run_for(4_000);
+        for (index, &session) in sessions.iter().enumerate() {
+            let reply = script.read_session_text(session);
+            let length = script.execute_in_session(session, &format!("STRLEN {{t}}:{index}"));
+            let outcome = (reply.as_str(), length.as_str());
+            assert!(
+                matches!(outcome, ("40000", "40000") | ("TIMEDOUT", "0") | ("UNCERTAIN", _)),
+                "{outcome:?}"
+            );
+        }
     });
-    let members = script.get_members();
-    let sessions = [(); 24].map(|()| script.open_session(members[0]));
-    script.inject_fault(&members, FaultKind::SlowDiskMs(25), 5_000);
-    for (index, &session) in sessions.iter().enumerate() {
-        script.send_lines(session, &format!("APPEND {{t}}:{index} {}", "x".repeat(40_000)));
-    }
-    script.run_for(LIBRARY_TIMEOUT_MS);
-    let has_reply = |session| !script.simulation.operator.sessions[session].0.is_empty();
-    assert!(sessions.iter().all(has_reply), "the library would have sent the write again");
+}
+
+#[test]
+fn write_under_backpressure_is_answered_before_the_library_timeout() {
+    run_adjusted_script(
+        |plan| (plan.tuning.checkpoint_bytes, plan.tuning.cache_bytes) = (4 << 10, 1 << 10),
+        |script| {
+            let members = script.get_members();
+            let session = script.open_session(members[0]);
+            script.inject_fault(&members, FaultKind::StallEngine(EngineOperation::Write), 3_000);
+            let failure = (0..1_000).find_map(|index| {
+                let start_time = script.simulation.world.now;
+                let reply =
+                    script.execute_in_session(session, &format!("SET {{t}}:{index} {}", "x".repeat(200)));
+                let duration_ms = (script.simulation.world.now - start_time) / MILLISECOND;
+                assert!(duration_ms < LIBRARY_TIMEOUT_MS - 200, "a write took {duration_ms} ms");
+                (reply != "OK").then_some(reply)
+            });
+            assert_eq!(failure.as_deref(), Some("TIMEDOUT"));
+        },
+    );
 }

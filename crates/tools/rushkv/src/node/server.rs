@@ -71,7 +71,7 @@ struct TuningOptions {
     /// below their timeouts [default: 700].
     #[arg(long, value_name = "MILLISECONDS", value_parser = clap::value_parser!(u32).range(1..))]
     late_write_timeout: Option<u32>,
-    /// The time after which a request of a Redis client fails if its partition makes no progress. Keep it 500 ms below
+    /// The time without a reply after which a write of a Redis client, and its pipeline, fail. Keep it 500 ms below
     /// the timeout after which their libraries send a request again [default: 1500].
     #[arg(long, value_name = "MILLISECONDS", value_parser = clap::value_parser!(u32).range(1..))]
     reply_timeout: Option<u32>,

@@ -23,7 +23,7 @@ fn write_fails_in_an_outage_and_no_connection_passes_it() {
         wait_until_stopped(cluster.get_node(name).pid);
     }
     writer.assert_replies(&[("INCR counter", "-UNCERTAIN")]);
-    // Only the stall timeout names the fence, and only a write that waits for that was never sent.
+    // Only the reply timeout names the fence, and only a write that waits for that was never sent.
     let error = "-TIMEDOUT the call timed out: the outcome of an earlier write in its slot is unknown";
     reader.assert_replies(&[("SET counter 100", error)]);
     reader.stream.write_all(b"GET counter\r\n").unwrap();
@@ -39,18 +39,11 @@ fn write_fails_in_an_outage_and_no_connection_passes_it() {
 }
 
 #[test]
-fn long_write_outlasts_the_reply_timeout_while_its_server_reports_progress() {
-    let (proxy, calls) =
-        start_mock_cluster(|call| call.commands.ends_with(b"STALL\r\n").then(|| b":0\r\n".to_vec()));
-    let mut client = proxy.connect();
-    client.stream.write_all(b"SET key value\r\n").unwrap();
-    // Probes are over 300 ms apart, so these span the reply timeout.
-    for _ in 0..7 {
-        let (commands, _) = calls.recv_timeout(TIMEOUT).unwrap();
-        assert!(!commands.ends_with(b"FENCE\r\n"), "the write has timed out");
-    }
-    client.stream.set_nonblocking(true).unwrap();
-    assert_eq!(client.read_reply(), None);
+fn write_fails_at_the_reply_timeout_although_its_server_answers_other_calls() {
+    let (proxy, _calls) = start_mock_cluster(|call| call.envelope.is_none().then(|| b":0\r\n".to_vec()));
+    let start_time = std::time::Instant::now();
+    proxy.connect().assert_replies(&[("INCR key", "-UNCERTAIN")]);
+    assert!(start_time.elapsed().as_secs() < 15, "the write failed only at the call timeout");
 }
 
 #[test]

@@ -1,4 +1,4 @@
-//! The stall timeout, and the fences of uncertain writes.
+//! The reply timeout, and the fences of uncertain writes.
 
 use rushkv_client::{CallError, FenceTable, Request};
 use rushkv_commands::PopSource;
@@ -8,23 +8,23 @@ use rushkv_types::{Duration, compute_slot, get_partition};
 
 use crate::cluster::{Cluster, PARTITION_COUNT};
 
-const STALL_TIMEOUT_MS: u64 = 1_500;
+const REPLY_TIMEOUT_MS: u64 = 1_500;
 
 fn start_cluster(fences: &FenceTable) -> Cluster {
     Cluster::start_configured(|settings| {
-        settings.stall_timeout = Some(Duration::from_millis(STALL_TIMEOUT_MS));
+        settings.reply_timeout = Some(Duration::from_millis(REPLY_TIMEOUT_MS));
         settings.fences = fences.clone();
     })
 }
 
 #[test]
-fn write_fails_at_the_stall_timeout_if_its_primary_is_silent_or_stalled() {
+fn write_fails_at_the_reply_timeout_if_its_primary_is_silent_or_holds_it() {
     for is_frozen in [true, false] {
         let mut cluster = start_cluster(&FenceTable::default());
         let server = &mut cluster.servers[2];
-        (server.is_frozen, server.is_stalled, server.held_partition) = (is_frozen, true, Some(2));
+        (server.is_frozen, server.held_partition) = (is_frozen, Some(2));
         let write = cluster.submit_call(2, true);
-        cluster.advance_time(STALL_TIMEOUT_MS - 1);
+        cluster.advance_time(REPLY_TIMEOUT_MS - 1);
         assert_eq!(cluster.results[write], None);
         cluster.advance_time(100);
         assert!(matches!(cluster.results[write], Some(Err(CallError::Uncertain(_)))));
@@ -33,34 +33,12 @@ fn write_fails_at_the_stall_timeout_if_its_primary_is_silent_or_stalled() {
 }
 
 #[test]
-fn long_request_outlasts_the_stall_timeout_also_after_a_change_of_primary() {
-    let mut cluster = start_cluster(&FenceTable::default());
-    cluster.servers.iter_mut().for_each(|server| server.held_partition = Some(2));
-    let write = cluster.submit_call(2, true);
-    cluster.advance_time(4_000);
-    cluster.servers[2].is_frozen = true;
-    cluster.advance_time(500);
-    cluster.move_primary(2, 3);
-    cluster.advance_time(8_000);
-    assert_eq!(cluster.results[write], None);
-}
-
-#[test]
-fn backlog_outlasts_the_stall_timeout() {
-    let mut cluster = start_cluster(&FenceTable::default());
-    cluster.servers[2].is_slow = true;
-    let writes: Vec<_> = (0..5_000).map(|_| cluster.submit_call(2, true)).collect();
-    cluster.advance_time(6_000);
-    assert!(writes.iter().all(|&write| matches!(cluster.results[write], Some(Ok(_)))));
-}
-
-#[test]
 fn calls_of_all_clients_that_share_a_fence_wait_for_it() {
     let fences = FenceTable::default();
     let [mut writer, mut reader] = [(); 2].map(|()| start_cluster(&fences));
     writer.servers[2].is_frozen = true;
     writer.submit_call(2, true);
-    writer.advance_time(STALL_TIMEOUT_MS + 100);
+    writer.advance_time(REPLY_TIMEOUT_MS + 100);
     let [fenced_read, other_read] = [2, 3].map(|partition| reader.submit_call(partition, false));
     reader.advance_time(500);
     assert_eq!([fenced_read, other_read].map(|read| reader.results[read].is_some()), [false, true]);
@@ -75,18 +53,18 @@ fn calls_of_all_clients_that_share_a_fence_wait_for_it() {
 }
 
 #[test]
-fn write_with_a_doubtful_expiry_is_repeated_only_without_a_stall_timeout() {
+fn write_with_a_doubtful_expiry_is_repeated_only_without_a_reply_timeout() {
     let error: &str = format!("-TRYAGAIN partition 2 {DOUBTFUL_EXPIRY_REASON}\r\n").leak();
-    for (mut cluster, has_stall_timeout) in
+    for (mut cluster, has_reply_timeout) in
         [(start_cluster(&FenceTable::default()), true), (Cluster::start_connected(), false)]
     {
         cluster.servers[2].call_error = Some(error);
         let write = cluster.submit_call(2, true);
         cluster.advance_time(100);
-        assert_eq!(matches!(cluster.results[write], Some(Err(CallError::NotApplied(_)))), has_stall_timeout);
+        assert_eq!(matches!(cluster.results[write], Some(Err(CallError::NotApplied(_)))), has_reply_timeout);
         cluster.servers[2].call_error = None;
         cluster.advance_time(1_000);
-        assert_eq!(matches!(cluster.results[write], Some(Ok(_))), !has_stall_timeout);
+        assert_eq!(matches!(cluster.results[write], Some(Ok(_))), !has_reply_timeout);
     }
 }
 
@@ -107,7 +85,7 @@ fn items_of_an_uncertain_pop_are_returned_once_if_its_fence_shows_that_it_was_ex
         cluster.results.push(None);
         let id = cluster.client.submit_abandonable_call(cluster.now, request, pop).unwrap().unwrap();
         cluster.client.mark_pop(id, PopSource::ListHead);
-        cluster.advance_time(STALL_TIMEOUT_MS + 100);
+        cluster.advance_time(REPLY_TIMEOUT_MS + 100);
         assert!(matches!(cluster.results[pop], Some(Err(CallError::Uncertain(_)))));
         cluster.move_primary(partition, (partition + 1) % 6);
         cluster.advance_time(2_000);
