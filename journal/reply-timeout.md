@@ -43,8 +43,24 @@ In 1,000 swarm seeds, 3,391 uncertain writes in 334 runs were followed by an ope
 
 An outage of 1.5 to 10 s now gives errors for writes that used to succeed late. The path of a request has one atomic load more in the client, and two comparisons in the server.
 
-A reply that takes longer than the library's timeout without a stall, behind a long request or under backpressure, can still be repeated. Refusing it would fail the bulk loads that rely on backpressure.
-So can one whose server freezes or whose connection breaks: the repetition has the bytes of a new write.
+A write whose server freezes or whose connection breaks can still be repeated: the repetition has the bytes of a new write.
+
+## Waits without a stall
+
+The rule above left a write that waits behind a long request or under backpressure. With 24 long writes in one partition, the last had no reply after 2 s (simulated).
+
+| Option | Outcome |
+|---|---|
+| Let it wait, and start it only if its client is still connected | Rejected. The library can time out during the commit, and repeats the earlier writes of the pipeline in any case |
+| Remember the hashes of unanswered writes, and refuse an equal one | Rejected. The close can be hidden behind unread input, and the repetition can reach another primary or proxy |
+| Exempt writes that look idempotent | Rejected. A repeated `SET` undoes the write of another client |
+| Send single bytes to restart the library's timeout | Rejected. RESP2 has no filler, and the first byte of a reply already states its type |
+| **Count from the connection's last reply, whatever the cause of the wait** | Chosen. A bulk load keeps getting replies, so it has no limit |
+
+This deleted the measurement of stalls, `RKV.PARTITION N STALL` and the client's probes. The cost is that a single write of over 1.5 s, such as a long script, now fails until `--reply-timeout` is raised.
+The probes had also revealed lost messages of a tunnel by accident, so the forwarding client now has a connection timeout of 350 ms.
+
+go-redis has one deadline for all replies of a pipeline. A pipeline that advances for over 5 s has the bytes of a bulk load, and even its refusal could take that long.
 
 ## Found by the full swarm
 
