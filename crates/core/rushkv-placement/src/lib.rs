@@ -1,7 +1,7 @@
 //! The placement planner: a pure function from the map, liveness and load to moves.
 //!
 //! A move changes only the `targets` and the `preferred_primary` of a partition; its primary does the rest.
-//! The planner keeps no state. It treats the moves in progress as finished, computes the remaining ones,
+//! Its only state is the [`GroupAssignment`]. It treats the moves in progress as finished, computes the remaining ones,
 //! and releases those that fit the copy budgets. The passes run in priority order:
 //!
 //! | Pass | Acts when | Cost that each move lowers |
@@ -12,16 +12,19 @@
 //! | Primary limit | a slow store exceeds its limit | the primaries above that limit |
 //! | Primary load | a store exceeds the load limit by a margin | the sorted loads above the limit |
 //! | Primary count | two stores differ by two primaries | the sum of squared primary counts |
-//! | Replica count | two stores differ by two replicas | the sum of squared replica counts |
+//! | Group | a replica is outside its partition's placement group | the replicas outside their groups |
+//! | Replica count | two stores of a group differ by two replicas | the sum of squared replica counts |
 //! | Bytes | a store exceeds the mean size by a margin | the sum of squared sizes |
 //!
 //! No pass raises the cost of an earlier one: swaps move no replica, the count pass keeps every load within
-//! the limit, no copy for balance adds a shared domain or fills a disk beyond 70%, the last two passes move only backups, and the byte pass exchanges
+//! the limit, no copy for balance adds a shared domain or fills a disk beyond 70%, the last two passes move only backups, within a group, and the byte pass exchanges
 //! replicas in pairs. The costs are integers in lexicographic order, so with constant input the moves end.
 
+mod groups;
 mod initial;
 mod model;
 mod primaries;
+mod regrouping;
 mod repair;
 mod replicas;
 
@@ -32,7 +35,8 @@ use rushkv_types::storage::DiskSpace;
 use rushkv_types::{ClusterMap, Epoch, PartitionId, StoreId};
 use serde::{Deserialize, Serialize};
 
-pub use initial::{build_first_configuration, place_partitions};
+pub use groups::{GroupAssignment, GroupId};
+pub use initial::{Placement, build_first_configuration, place_partitions};
 use model::{Model, Partition};
 pub use primaries::MIN_RELEVANT_RATE;
 
@@ -84,6 +88,10 @@ pub struct PlanInput<'a> {
     pub failed_stores: &'a BTreeMap<PartitionId, Vec<StoreId>>,
     /// The pairs of a primary and a working store that it has not reached for the replacement timeout.
     pub lost_links: &'a BTreeSet<(StoreId, StoreId)>,
+    /// The groups of the previous plan.
+    pub groups: &'a GroupAssignment,
+    /// The usual number of stores in a group. `usize::MAX` keeps the cluster one group.
+    pub group_size: usize,
     /// Plan only repairs and drains.
     pub is_balance_paused: bool,
 }
@@ -111,6 +119,8 @@ pub enum MoveReason {
     Bytes,
     /// The disk of a store is almost full.
     Space,
+    /// A replica is outside the placement group of its partition.
+    Group,
 }
 
 impl fmt::Display for MoveReason {
@@ -122,6 +132,7 @@ impl fmt::Display for MoveReason {
             Self::Cancellation => "cancellation of a move that is not needed or not possible",
             Self::Spread => "spread over hosts and zones",
             Self::Space => "move off an almost full disk",
+            Self::Group => "move into a placement group",
             Self::PrimaryLoad => "balance of primary load",
             Self::PrimaryCount => "balance of primary counts",
             Self::ReplicaCount => "balance of replica counts",
@@ -156,18 +167,23 @@ pub struct Plan {
     pub in_progress_count: usize,
     /// So many stores are absent that only urgent repairs run.
     pub is_repair_suspended: bool,
+    /// The groups that the moves assume, if they differ from [`PlanInput::groups`].
+    pub groups: Option<GroupAssignment>,
 }
 
 /// Returns the moves that bring the cluster closer to a redundant and balanced placement.
 pub fn plan_moves(input: PlanInput<'_>) -> Plan {
     let mut model = Model::new(input);
+    let groups = groups::assign_groups(&mut model, input.group_size);
+    model.plan.groups = (groups != *input.groups).then_some(groups);
     repair::repair_partitions(&mut model);
     // The copy to a log replica restores redundancy, so nothing competes with it.
     if !input.is_balance_paused && !model.partitions.iter().any(Partition::is_filling_log_replica) {
         replicas::spread_replicas(&mut model);
         replicas::relieve_full_disks(&mut model);
         primaries::balance_primaries(&mut model);
-        replicas::balance_replica_counts(&mut model);
+        let busy_groups = regrouping::gather_replicas(&mut model);
+        replicas::balance_replica_counts(&mut model, &busy_groups);
         // These copies are a last resort, so they wait until all other moves have finished.
         if model.is_idle() {
             primaries::copy_hot_partitions(&mut model);

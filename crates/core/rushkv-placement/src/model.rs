@@ -6,7 +6,7 @@ use rushkv_types::storage::{DiskSpace, SpaceLevel};
 use rushkv_types::{Configuration, Epoch, PartitionId, REPLICA_COUNT, Random, StoreId, StoreState};
 use smallvec::SmallVec;
 
-use crate::{Availability, Move, MoveReason, Plan, PlanInput};
+use crate::{Availability, GroupAssignment, GroupId, Move, MoveReason, Plan, PlanInput};
 
 /// A store takes part in several copies only while they total at most this size. They share its rate limit, so
 /// large ones would all finish later than in sequence.
@@ -47,6 +47,8 @@ pub struct Store {
     pub id: StoreId,
     pub host: usize,
     pub zone: usize,
+    /// Absent for a store that has left its group, or waits for one.
+    pub group: Option<GroupId>,
     pub availability: Availability,
     pub state: StoreState,
     /// The partitions that list the store as a target.
@@ -175,6 +177,13 @@ impl Model {
         model
     }
 
+    /// Applies `groups`. If it is empty, all stores form one group.
+    pub fn set_groups(&mut self, groups: &GroupAssignment) {
+        for store in &mut self.stores {
+            store.group = if groups.is_empty() { Some(0) } else { groups.get(&store.id).copied() };
+        }
+    }
+
     pub fn set_partition_count(&mut self, partition_count: usize) {
         let store_count = self.stores.iter().filter(|store| store.accepts_repairs()).count();
         self.fair_share = (REPLICA_COUNT * partition_count).div_ceil(store_count.max(1));
@@ -273,15 +282,18 @@ impl Model {
             let (host_cost, zone_cost) = self.compute_domain_cost(candidate, others.iter().copied());
             let is_copy = !partition.holders.contains(&candidate);
             (
-                self.is_unreachable(index, candidate),
-                is_copy && !store.can_hold(partition.size_bytes),
-                host_cost,
-                is_copy,
-                !store.has_room(partition.size_bytes),
+                (
+                    self.is_unreachable(index, candidate),
+                    is_copy && !store.can_hold(partition.size_bytes),
+                    host_cost,
+                    is_copy,
+                    !store.has_room(partition.size_bytes),
+                ),
                 self.is_overfull(candidate),
                 zone_cost,
                 store.partitions.len() >= self.fair_share,
                 prefers_idle && !store.copies.has_capacity(partition.size_bytes),
+                others.iter().all(|&other| self.stores[other].group != store.group),
                 store.partitions.len(),
                 self.count_shared_partitions(candidate, others.iter().copied()),
                 tie_breaker.draw_u64(),
@@ -466,6 +478,7 @@ fn build_stores(input: PlanInput<'_>) -> Vec<Store> {
             // A domain is named by the index of its first store. A store without a host is its own host.
             host: if info.host.is_empty() { index } else { *hosts.entry(&info.host).or_insert(index) },
             zone: *zones.entry(&info.zone).or_insert(index),
+            group: input.groups.get(&id).copied(),
             availability,
             state: record.state,
             partitions: Vec::new(),

@@ -7,6 +7,7 @@ use rushkv_types::REPLICA_COUNT;
 use rushkv_types::storage::SpaceLevel;
 
 use crate::MoveReason;
+use crate::groups::{GroupId, list_groups};
 use crate::model::{Model, Store, StoreList};
 use crate::repair::choose_preferred;
 
@@ -105,7 +106,9 @@ pub fn relieve_full_disks(model: &mut Model) {
             }
             let candidates =
                 receivers.iter().filter(|&&receiver| model.can_move_replica(index, donor, receiver));
-            if let Some(&receiver) = candidates.min_by_key(|&&store| model.stores[store].partitions.len()) {
+            if let Some(&receiver) = candidates.min_by_key(|&&store| {
+                (model.stores[store].group != model.stores[donor].group, model.stores[store].partitions.len())
+            }) {
                 let targets = model.replace_target(index, donor, receiver);
                 let preferred = choose_preferred(model, index, &targets);
                 let is_ready = model.has_copy_capacity(index, &targets);
@@ -115,12 +118,22 @@ pub fn relieve_full_disks(model: &mut Model) {
     }
 }
 
-/// Moves backups from the fullest stores to the emptiest. No store both gives and receives in an even
-/// cluster that has grown, so the number of copies is minimal.
-pub fn balance_replica_counts(model: &mut Model) {
+/// Evens out the replica counts within each group, except in `busy_groups`, whose counts are about to change.
+pub fn balance_replica_counts(model: &mut Model, busy_groups: &BTreeSet<GroupId>) {
+    for (group, stores) in list_groups(model) {
+        if !busy_groups.contains(&group) {
+            balance_group_counts(model, stores);
+        }
+    }
+}
+
+/// Moves backups from the fullest of `stores` to the emptiest. No store both gives and receives in an even
+/// group that has grown, so the number of copies is minimal.
+fn balance_group_counts(model: &mut Model, mut stores: Vec<usize>) {
+    stores.retain(|&store| model.stores[store].is_balanced());
     let get_key = |model: &Model, store: usize| (model.stores[store].partitions.len(), store);
     let mut donors: BTreeSet<_> =
-        model.list_balanced_stores().into_iter().map(|store| get_key(model, store)).collect();
+        stores.into_iter().map(|store| get_key(model, store)).collect();
     let mut receivers = donors.clone();
     let mut zone_failure_counts = vec![0; model.stores.len()];
     let mut examined_count = 0;
@@ -177,7 +190,9 @@ pub fn balance_bytes(model: &mut Model) {
     let limit_bytes = mean_bytes + (mean_bytes * EXCESS_BYTES_PERCENT / 100).max(MIN_EXCESS_BYTES);
     stores.sort_by_key(|store| model.stores[*store].bytes);
     while let Some(large_store) = stores.pop().filter(|store| model.stores[*store].bytes > limit_bytes) {
-        let found = stores.iter().take(CANDIDATE_COUNT).enumerate().find_map(|(position, &small_store)| {
+        let group = model.stores[large_store].group;
+        let candidates = stores.iter().enumerate().filter(|(_, store)| model.stores[**store].group == group);
+        let found = candidates.take(CANDIDATE_COUNT).find_map(|(position, &small_store)| {
             choose_exchange(model, large_store, small_store).map(|exchange| (position, exchange))
         });
         let Some((position, (large_index, small_index))) = found else { continue };

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use rushkv_placement::{
-    Availability, PartitionLoad, Plan, PlanInput, build_first_configuration, place_partitions, plan_moves,
+    Availability, GroupAssignment, PartitionLoad, Plan, PlanInput, build_first_configuration, place_partitions, plan_moves,
 };
 use rushkv_types::storage::DiskSpace;
 use rushkv_types::{ClusterMap, Member, Random, StoreId, StoreInfo, StoreRecord, StoreState};
@@ -14,12 +14,14 @@ pub struct Fleet {
     pub availability: BTreeMap<StoreId, Availability>,
     pub disks: BTreeMap<StoreId, DiskSpace>,
     pub primary_limits: BTreeMap<StoreId, usize>,
+    pub groups: GroupAssignment,
+    pub group_size: usize,
     pub loads: Vec<PartitionLoad>,
     /// The stores in the order of their creation.
     pub stores: Vec<StoreId>,
     pub random: Random,
-    zone_count: usize,
-    stores_per_host: usize,
+    pub zone_count: usize,
+    pub stores_per_host: usize,
 }
 
 /// What it took to settle.
@@ -29,9 +31,12 @@ pub struct Totals {
     pub swap_count: usize,
     /// The largest number of copies that one plan sent to one store.
     pub max_incoming_count: usize,
+    /// The number of plans, each of which takes as long as one copy.
+    pub round_count: usize,
 }
 
 impl Fleet {
+    /// Creates a cluster that is one placement group.
     pub fn new(
         seed: u64,
         store_count: usize,
@@ -39,11 +44,22 @@ impl Fleet {
         zone_count: usize,
         stores_per_host: usize,
     ) -> Self {
+        Self::with_groups(seed, (store_count, partition_count), (zone_count, stores_per_host), usize::MAX)
+    }
+
+    pub fn with_groups(
+        seed: u64,
+        (store_count, partition_count): (usize, u32),
+        (zone_count, stores_per_host): (usize, usize),
+        group_size: usize,
+    ) -> Self {
         let mut fleet = Self {
             map: ClusterMap::default(),
             availability: BTreeMap::new(),
             disks: BTreeMap::new(),
             primary_limits: BTreeMap::new(),
+            groups: GroupAssignment::new(),
+            group_size,
             loads: vec![
                 PartitionLoad { operation_rate: 0, size_bytes: 1_500 << 20 };
                 partition_count as usize
@@ -55,9 +71,10 @@ impl Fleet {
         };
         fleet.add_stores(store_count);
         let records: Vec<_> = fleet.map.stores.values().cloned().collect();
-        let placement = place_partitions(&records, partition_count);
+        let placement = place_partitions(&records, partition_count, group_size);
+        fleet.groups = placement.groups;
         fleet.map.partitions =
-            placement.iter().map(|stores| build_first_configuration(&fleet.map, stores)).collect();
+            placement.partitions.iter().map(|stores| build_first_configuration(&fleet.map, stores)).collect();
         fleet
     }
 
@@ -88,6 +105,8 @@ impl Fleet {
             loads: &self.loads,
             primary_limits: &self.primary_limits,
             former_members: &BTreeMap::new(),
+            groups: &self.groups,
+            group_size: self.group_size,
             is_balance_paused: false,
         })
     }
@@ -97,11 +116,15 @@ impl Fleet {
         let mut totals = Totals::default();
         for _ in 0..5_000 {
             self.update_members();
-            let plan = self.compute_plan();
+            let mut plan = self.compute_plan();
+            if let Some(groups) = plan.groups.take() {
+                self.groups = groups;
+            }
             if plan.ready.is_empty() {
                 assert_eq!((plan.deferred.len(), plan.in_progress_count), (0, 0));
                 return totals;
             }
+            totals.round_count += 1;
             let mut incoming_counts: BTreeMap<StoreId, usize> = BTreeMap::new();
             for planned in plan.ready {
                 let configuration = &mut self.map.partitions[planned.partition];
@@ -170,6 +193,19 @@ impl Fleet {
             members.sort_by_key(|store| *store != primary);
             configuration.primary = stores[&members[0]].member;
             configuration.backups = members[1..].iter().map(|store| stores[store].member).collect();
+        }
+    }
+}
+
+impl std::ops::Add for Totals {
+    type Output = Self;
+
+    fn add(self, other: Self) -> Self {
+        Self {
+            copy_count: self.copy_count + other.copy_count,
+            swap_count: self.swap_count + other.swap_count,
+            max_incoming_count: self.max_incoming_count.max(other.max_incoming_count),
+            round_count: self.round_count + other.round_count,
         }
     }
 }

@@ -1,6 +1,7 @@
 //! Seeded tests of the planner's promises.
 
 mod fleet;
+mod groups;
 mod space;
 
 use std::collections::{BTreeMap, BTreeSet};
