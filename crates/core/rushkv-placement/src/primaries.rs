@@ -7,10 +7,10 @@
 //! checks that no store on the path ends above a load ceiling.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 
+use crate::MoveReason;
 use crate::model::Model;
-use crate::{GroupId, MoveReason};
 
 /// The load limit, relative to the larger of the mean store load and the hottest partition.
 const LIMIT_PERCENT: u64 = 104;
@@ -74,36 +74,9 @@ pub fn balance_primaries(model: &mut Model) {
     balancer.balance_counts(&stores);
 }
 
-/// The primary load of each group, and the load above which it gives primaries to other groups.
-pub struct GroupLoads(BTreeMap<GroupId, (u64, u64)>);
-
-impl GroupLoads {
-    pub fn new(model: &Model) -> Self {
-        let stores = list_receivers(model);
-        let (limit, mut loads) = (compute_load_limit(model, &stores), BTreeMap::<_, (u64, u64)>::new());
-        for store in stores.into_iter().map(|store| &model.stores[store]) {
-            if let Some(group) = store.group {
-                let (load, capacity) = loads.entry(group).or_default();
-                (*load, *capacity) = (*load + store.load, capacity.saturating_add(limit));
-            }
-        }
-        Self(loads)
-    }
-
-    /// Returns whether `group` stays within its capacity after receiving `added_load`.
-    pub fn has_capacity(&self, group: GroupId, added_load: u64) -> bool {
-        self.0.get(&group).is_some_and(|(load, capacity)| load + added_load <= *capacity)
-    }
-
-    pub fn add_load(&mut self, group: GroupId, added_load: u64) {
-        self.0.entry(group).or_default().0 += added_load;
-    }
-}
-
 /// Copies a partition from each store that no swap can relieve to a lightly loaded store, which then
-/// becomes its primary. It leaves its group only if that is overloaded as a whole, or else it would return.
+/// becomes its primary. That store is in the same group if possible.
 pub fn copy_hot_partitions(model: &mut Model) {
-    let group_loads = GroupLoads::new(model);
     let mut stores = list_receivers(model);
     let limit = compute_load_limit(model, &stores);
     stores.sort_by_key(|store| model.stores[*store].load);
@@ -113,12 +86,11 @@ pub fn copy_hot_partitions(model: &mut Model) {
         let mut indexes = model.stores[source].primaries.clone();
         indexes.retain(|index| model.partitions[*index].load >= min_gain);
         indexes.sort_by_key(|index| Reverse(model.partitions[*index].load));
-        let group = model.stores[source].group.filter(|&group| group_loads.has_capacity(group, 0));
-        let find_copy = |index: usize| {
+        let find_copy = |index: usize, may_leave_group: bool| {
             let partition = &model.partitions[index];
             let mut receivers =
                 stores.iter().take_while(|store| model.stores[**store].load + partition.load <= ceiling)
-                    .filter(|store| group.is_none() || model.stores[**store].group == group);
+                    .filter(|store| may_leave_group || model.stores[**store].group == model.stores[source].group);
             receivers.find_map(|&receiver| {
                 let donors =
                     partition.targets.iter().filter(|donor| model.can_move_backup(index, **donor, receiver));
@@ -127,12 +99,20 @@ pub fn copy_hot_partitions(model: &mut Model) {
                     .map(|donor| (index, *donor, receiver))
             })
         };
-        let Some((index, donor, receiver)) = indexes.into_iter().find_map(find_copy) else { continue };
+        let copy = [false, true]
+            .into_iter()
+            .find_map(|may_leave_group| indexes.iter().find_map(|&index| find_copy(index, may_leave_group)));
+        let Some((index, donor, receiver)) = copy else { continue };
         stores.retain(|store| *store != receiver);
         let targets = model.replace_target(index, donor, receiver);
         let is_ready = model.has_copy_capacity(index, &targets);
         model.record_move(index, targets, Some(receiver), MoveReason::PrimaryLoad, is_ready);
     }
+}
+
+/// Returns the highest load at which a store is not relieved.
+pub fn compute_max_load(model: &Model) -> u64 {
+    compute_load_limit(model, &list_receivers(model)).saturating_mul(TRIGGER_PERCENT) / 100
 }
 
 fn list_receivers(model: &Model) -> Vec<usize> {

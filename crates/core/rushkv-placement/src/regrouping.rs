@@ -10,9 +10,8 @@ use rushkv_types::REPLICA_COUNT;
 
 use crate::MoveReason;
 use crate::groups::{GroupId, Groups, count_zones, list_groups};
-use crate::model::{Model, Store, StoreList};
-use crate::primaries::GroupLoads;
-use crate::repair::choose_preferred;
+use crate::model::{Model, Partition, Store, StoreList};
+use crate::primaries::compute_max_load;
 
 /// The number of further partitions whose home each group can be.
 pub struct Quotas {
@@ -79,7 +78,7 @@ pub fn gather_replicas(model: &mut Model) -> BTreeSet<GroupId> {
     if groups.len() < 2 {
         return busy_groups;
     }
-    let mut loads = GroupLoads::new(model);
+    let max_load = compute_max_load(model);
     for (index, home) in choose_homes(model, &groups).into_iter().enumerate() {
         let targets = model.partitions[index].targets.clone();
         // The replicas of an absent store would crowd the rest of its group.
@@ -90,7 +89,7 @@ pub fn gather_replicas(model: &mut Model) -> BTreeSet<GroupId> {
         }
         if !model.partitions[index].is_settled
             || model.is_plan_full()
-            || move_replica(model, index, home, &mut loads)
+            || move_replica(model, index, home, max_load)
         {
             busy_groups.extend(targets.iter().filter_map(|&store| model.stores[store].group).chain([home]));
         }
@@ -147,31 +146,29 @@ fn remove_surplus(model: &Model, indexes: &mut Vec<usize>, kept_count: usize) {
     }
 }
 
-/// Moves one replica of a partition to `home`, backups first, and returns whether that was possible.
-fn move_replica(model: &mut Model, index: usize, home: GroupId, loads: &mut GroupLoads) -> bool {
-    let partition = &model.partitions[index];
-    let (primary, load, size_bytes) = (partition.primary, partition.load, partition.size_bytes);
-    let mut donors: StoreList = partition.targets.clone();
+/// Moves one replica of a partition to `home`, backups first, and returns whether that was possible. The primary moves
+/// only if its successor stays within `max_load`, so a hot partition that has left its group does not return.
+fn move_replica(model: &mut Model, index: usize, home: GroupId, max_load: u64) -> bool {
+    let Partition { primary, load, size_bytes, ref targets, .. } = model.partitions[index];
+    let (targets, mut donors) = (targets.clone(), targets.clone());
     donors.retain(|store| model.stores[*store].group != Some(home));
-    // A hot partition stays with the primary that has relieved its home.
-    if donors.contains(&primary) && !loads.has_capacity(home, load) {
-        donors.retain(|store| *store != primary);
-    }
     donors.sort_by_key(|&store| (store == primary, Reverse(model.stores[store].partitions.len())));
+    let can_succeed = |store: &Store| store.accepts_primaries() && store.load + load <= max_load;
     for donor in donors {
-        let mut others = model.partitions[index].targets.clone();
-        others.retain(|store| *store != donor);
-        let filter = |_, store: &Store| store.group == Some(home) && store.has_room(size_bytes);
+        let others: StoreList = targets.iter().copied().filter(|store| *store != donor).collect();
+        let successors = others.iter().copied().filter(|&store| donor == primary && can_succeed(&model.stores[store]));
+        let successor = successors.min_by_key(|&store| (model.stores[store].load, model.stores[store].primaries.len()));
+        let is_receiver_successor = donor == primary && successor.is_none();
+        let filter = |_, store: &Store| {
+            store.group == Some(home) && store.has_room(size_bytes) && (!is_receiver_successor || can_succeed(store))
+        };
         let receiver = model.choose_receiver(index, &others, false, filter);
         if let Some(receiver) =
             receiver.filter(|&store| model.can_move_replica(index, donor, store) && !model.is_overfull(store))
         {
             let targets = model.replace_target(index, donor, receiver);
-            let preferred = choose_preferred(model, index, &targets);
             let is_ready = model.has_copy_capacity(index, &targets);
-            if donor == primary {
-                loads.add_load(home, load);
-            }
+            let preferred = successor.or(is_receiver_successor.then_some(receiver));
             model.record_move(index, targets, preferred, MoveReason::Group, is_ready);
             return true;
         }
