@@ -6,10 +6,13 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
-use rushkv_types::{StoreId, StoreState};
+use rushkv_types::{REPLICA_COUNT, StoreId, StoreState};
 
 use crate::Availability;
 use crate::model::{Model, Store};
+
+/// Three stores in each of three zones, so each has six peers. `journal/placement-groups.md` compares other sizes.
+pub const DEFAULT_GROUP_SIZE: usize = 9;
 
 /// Identifies a placement group.
 pub type GroupId = u32;
@@ -36,7 +39,7 @@ pub fn assign_groups(model: &mut Model, group_size: usize) -> GroupAssignment {
     let mut groups = list_groups(model);
     groups.retain(|_, stores| {
         stores.retain(|&store| !model.stores[store].is_gone());
-        3 * stores.len() >= 2 * group_size
+        stores.len() >= REPLICA_COUNT.max(group_size - group_size / 3)
     });
     let assigned_stores: BTreeSet<_> = groups.values().flatten().copied().collect();
     let new_stores = (0..model.stores.len())

@@ -35,7 +35,7 @@ use rushkv_types::storage::DiskSpace;
 use rushkv_types::{ClusterMap, Epoch, PartitionId, StoreId};
 use serde::{Deserialize, Serialize};
 
-pub use groups::{GroupAssignment, GroupId};
+pub use groups::{DEFAULT_GROUP_SIZE, GroupAssignment, GroupId};
 pub use initial::{Placement, build_first_configuration, place_partitions};
 use model::{Model, Partition};
 pub use primaries::MIN_RELEVANT_RATE;

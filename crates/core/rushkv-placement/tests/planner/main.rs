@@ -199,12 +199,18 @@ fn unstable_store_receives_no_primary() {
 
 #[test]
 fn planner_settles_after_any_sequence_of_events() {
-    for seed in 0..400 {
+    for seed in 0..1200 {
         println!("seed {seed}");
         let mut random = rushkv_types::Random::new(seed);
         let [store_count, partition_count, zone_count, stores_per_host] =
             [(3, 24), (1, 200), (1, 4), (1, 3)].map(|(low, high)| random.draw_between(low, high) as usize);
-        let mut fleet = Fleet::new(seed, store_count, partition_count as u32, zone_count, stores_per_host);
+        let (store_count, group_size) = match seed {
+            0..400 => (store_count, usize::MAX),
+            400..800 => (store_count, 3 + seed as usize % 4),
+            _ => (12 + 2 * store_count, 9),
+        };
+        let size = (store_count, partition_count as u32);
+        let mut fleet = Fleet::with_groups(seed, size, (zone_count, stores_per_host), group_size);
         for _ in 0..12 {
             let store = fleet.stores[random.draw_below(fleet.stores.len() as u64) as usize];
             let record = fleet.map.stores.get_mut(&store).unwrap();
@@ -245,8 +251,8 @@ fn planner_settles_after_any_sequence_of_events() {
 #[ignore = "prints a measurement"]
 #[allow(clippy::disallowed_methods, clippy::disallowed_types, reason = "the measurement steers nothing")]
 fn measure_plan_time() {
-    for (store_count, partition_count) in [(300, 2048), (1000, 16_384)] {
-        let mut fleet = Fleet::new(1, store_count, partition_count, 3, 1);
+    for (store_count, partition_count) in [(300, 2048), (1000, 16_384), (3000, 16_384)] {
+        let mut fleet = Fleet::with_groups(1, (store_count, partition_count), (3, 1), rushkv_placement::DEFAULT_GROUP_SIZE);
         let measure_plan = |name: &str, fleet: &Fleet| {
             let started_at = std::time::Instant::now();
             let plan = fleet.compute_plan();
