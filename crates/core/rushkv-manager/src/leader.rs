@@ -82,6 +82,7 @@ pub struct Leader {
     /// The same for the registration at each peer address. A second one would replace a store that it has not checked.
     proposed_registrations: BTreeMap<Address, u64>,
     absence_timeout: Duration,
+    placement_group_size: usize,
     last_turn_at: Instant,
     next_transfer_at: Instant,
     next_disk_probe_at: Instant,
@@ -135,6 +136,7 @@ impl Leader {
             proposed_epochs: BTreeMap::new(),
             proposed_registrations: BTreeMap::new(),
             absence_timeout: settings.absence_timeout,
+            placement_group_size: settings.placement_group_size,
             last_turn_at: now,
             next_transfer_at: now,
             next_disk_probe_at: now + DISK_PROBE_INTERVAL,
@@ -361,6 +363,7 @@ impl Leader {
             unwitnessed_partitions: self.history.witnesses.list_unwitnessed_partitions(&state),
             follower_warnings: self.follower_checks.list_warnings(consensus, now),
             version_reports: self.upgrade.collect_reports(consensus, now).clone(),
+            placement_group_size: self.placement_group_size,
             is_complete: self.liveness.get_listening_duration(now) >= self.absence_timeout,
             state,
         }

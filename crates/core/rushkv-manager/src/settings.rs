@@ -18,6 +18,8 @@ pub struct ManagerSettings {
     pub replacement_timeout: Duration,
     /// How long a server must work before it receives primaries. Doubles with each recent fault.
     pub stability_period: Duration,
+    /// The usual number of servers in a placement group, at least 3.
+    pub placement_group_size: usize,
     /// The number of log bytes after which the state file is rewritten and the log is trimmed.
     pub checkpoint_bytes: usize,
     /// The number of applied Raft entries kept for lagging followers.
@@ -46,6 +48,7 @@ impl Default for ManagerSettings {
             absence_timeout: Duration::from_secs(1),
             replacement_timeout: Duration::from_secs(60),
             stability_period: Duration::from_secs(2),
+            placement_group_size: rushkv_placement::DEFAULT_GROUP_SIZE,
             checkpoint_bytes: 4 << 20,
             retained_entry_count: 1024,
             log: LogSettings { segment_bytes: 2 << 20, max_spare_segments: 4, ..LogSettings::default() },

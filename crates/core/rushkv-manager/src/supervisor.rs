@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use rushkv_placement::{Move, Plan, place_partitions};
+use rushkv_placement::{GroupAssignment, Move, Placement, Plan, place_partitions};
 use rushkv_types::control::ClusterHealth;
 use rushkv_types::{Duration, Instant, PartitionId, StoreId, StoreState};
 
@@ -25,6 +25,7 @@ const RUN_TIMEOUT: Duration = Duration::from_millis(250);
 pub struct Findings {
     pub health: Option<ClusterHealth>,
     placement: Option<Vec<Vec<StoreId>>>,
+    groups: Option<GroupAssignment>,
     recoveries: Vec<(Recovery, Duration)>,
     moves: Vec<Move>,
     settled_hash: Option<u64>,
@@ -101,6 +102,7 @@ impl Supervisor {
             }
         }
         let commands = [
+            findings.groups.map(Command::AssignGroups),
             findings.placement.map(Command::Place),
             (!recoveries.is_empty()).then_some(Command::Recover(recoveries)),
             (!findings.moves.is_empty()).then_some(Command::Move(findings.moves)),
@@ -119,8 +121,13 @@ pub fn inspect_cluster(view: &ClusterView, can_place: bool, settled_hash: Option
             .cloned()
             .collect();
         let is_ready = can_place && stores.len() >= state.initial_size.server_count as usize;
-        let placement = is_ready.then(|| place_partitions(&stores, state.initial_size.partition_count));
-        return Findings { placement, is_busy: true, ..Findings::default() };
+        if !is_ready {
+            return Findings { is_busy: true, ..Findings::default() };
+        }
+        let Placement { partitions, groups } =
+            place_partitions(&stores, state.initial_size.partition_count, view.get_group_size());
+        let groups = Some(groups).filter(|groups| !groups.is_empty());
+        return Findings { placement: Some(partitions), groups, is_busy: true, ..Findings::default() };
     }
     let recoveries: Vec<_> = view
         .iter_partitions()
@@ -132,10 +139,11 @@ pub fn inspect_cluster(view: &ClusterView, can_place: bool, settled_hash: Option
     let hash = view.is_complete.then(|| view.hash_plan_input());
     let needs_plan = view.is_complete && hash != settled_hash;
     let plan = if needs_plan { view.compute_plan(state.is_balance_paused) } else { Plan::default() };
-    let is_settled = plan.ready.is_empty() && plan.deferred.is_empty();
+    let is_settled = plan.ready.is_empty() && plan.deferred.is_empty() && plan.groups.is_none();
     Findings {
         health: assess_health(view),
         placement: None,
+        groups: plan.groups,
         settled_hash: hash.filter(|_| is_settled),
         is_busy: !recoveries.is_empty() || !is_settled,
         is_repair_suspended: needs_plan.then_some(plan.is_repair_suspended),

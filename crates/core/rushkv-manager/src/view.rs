@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use rushkv_placement::{PartitionLoad, Plan, PlanInput, plan_moves};
 use rushkv_types::control::{PrimaryReport, ReplicaPosition};
-use rushkv_types::{Member, PartitionId, Random, StoreId};
+use rushkv_types::{FeatureVersion, Member, PartitionId, Random, StoreId};
 
 use crate::broken_links::LinkView;
 use crate::link_checks::LinkResults;
@@ -50,6 +50,7 @@ pub struct ClusterView {
     /// The leader has listened long enough for silence to mean absence.
     pub is_complete: bool,
     pub version_reports: VersionReports,
+    pub placement_group_size: usize,
 }
 
 impl ClusterView {
@@ -135,6 +136,15 @@ impl ClusterView {
             .fold(0, |hash, value| Random::new(hash ^ value).draw_u64())
     }
 
+    /// Returns [`PlanInput::group_size`]. Release 0.3.0 knows no groups.
+    pub fn get_group_size(&self) -> usize {
+        if self.state.get_feature_version() >= FeatureVersion::V1 {
+            self.placement_group_size
+        } else {
+            usize::MAX
+        }
+    }
+
     /// Runs the planner.
     pub fn compute_plan(&self, is_balance_paused: bool) -> Plan {
         plan_moves(PlanInput {
@@ -146,6 +156,8 @@ impl ClusterView {
             failed_stores: &self.failed_stores,
             lost_links: &self.links.lost,
             former_members: &self.list_holders(),
+            groups: &self.state.get_placement_groups(),
+            group_size: self.get_group_size(),
             is_balance_paused,
         })
     }

@@ -79,14 +79,15 @@ pub fn count_zones(model: &Model) -> usize {
 /// Adds `store` to a group, instead of a lost or draining store of its zone if there is one.
 fn join_group(model: &Model, groups: &mut Groups, store: usize, (group_size, zone_count): (usize, usize)) {
     let Store { zone, host, .. } = model.stores[store];
-    let is_replaceable = |other: usize| model.stores[other].zone == zone && !is_permanent(&model.stores[other]);
+    let is_replaceable =
+        |other: usize| model.stores[other].zone == zone && !is_permanent(&model.stores[other]);
     if let Some(other) = groups.values_mut().flatten().find(|other| is_replaceable(**other)) {
         return *other = store;
     }
     let stores = groups.values_mut().min_by_key(|stores| {
         let members = stores.iter().map(|&other| &model.stores[other]);
-        let zone_surplus =
-            (members.clone().filter(|other| other.zone == zone).count() * zone_count) as i64 - stores.len() as i64;
+        let zone_surplus = (members.clone().filter(|other| other.zone == zone).count() * zone_count) as i64
+            - stores.len() as i64;
         let host_count = members.filter(|other| other.host == host).count();
         (zone_surplus, stores.len() >= group_size, host_count, Reverse(stores.len()))
     });

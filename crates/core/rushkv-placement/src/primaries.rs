@@ -88,9 +88,10 @@ pub fn copy_hot_partitions(model: &mut Model) {
         indexes.sort_by_key(|index| Reverse(model.partitions[*index].load));
         let find_copy = |index: usize, may_leave_group: bool| {
             let partition = &model.partitions[index];
-            let mut receivers =
-                stores.iter().take_while(|store| model.stores[**store].load + partition.load <= ceiling)
-                    .filter(|store| may_leave_group || model.stores[**store].group == model.stores[source].group);
+            let mut receivers = stores
+                .iter()
+                .take_while(|store| model.stores[**store].load + partition.load <= ceiling)
+                .filter(|store| may_leave_group || model.stores[**store].group == model.stores[source].group);
             receivers.find_map(|&receiver| {
                 let donors =
                     partition.targets.iter().filter(|donor| model.can_move_backup(index, **donor, receiver));

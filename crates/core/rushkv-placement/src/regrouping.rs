@@ -24,12 +24,17 @@ pub struct Quotas {
 impl Quotas {
     pub fn new(model: &Model, groups: &Groups, partition_count: usize) -> Self {
         let zone_count = count_zones(model);
-        let weights: Vec<_> = groups.values().map(|stores| compute_weight(model, stores, zone_count)).collect();
+        let weights: Vec<_> =
+            groups.values().map(|stores| compute_weight(model, stores, zone_count)).collect();
         let total_weight: usize = weights.iter().sum();
         let shares = groups.keys().copied().zip(weights.iter().map(|weight| weight * partition_count));
-        let free_counts: BTreeMap<_, _> = shares.clone().map(|(group, share)| (group, share / total_weight)).collect();
+        let free_counts: BTreeMap<_, _> =
+            shares.clone().map(|(group, share)| (group, share / total_weight)).collect();
         Self {
-            roundable_groups: shares.filter(|(_, share)| share % total_weight > 0).map(|(group, _)| group).collect(),
+            roundable_groups: shares
+                .filter(|(_, share)| share % total_weight > 0)
+                .map(|(group, _)| group)
+                .collect(),
             remainder: partition_count - free_counts.values().sum::<usize>(),
             free_counts,
         }
@@ -49,7 +54,10 @@ impl Quotas {
 
     /// Counts a partition toward the group with the largest free quota, and returns that group.
     pub fn reserve_any(&mut self) -> GroupId {
-        let best = self.free_counts.iter().max_by_key(|(group, count)| (**count, self.roundable_groups.contains(group)));
+        let best = self
+            .free_counts
+            .iter()
+            .max_by_key(|(group, count)| (**count, self.roundable_groups.contains(group)));
         let group = *best.expect("a group exists").0;
         assert!(self.try_reserve(group), "the quotas add up to the number of partitions");
         group
@@ -102,7 +110,11 @@ fn choose_homes(model: &Model, groups: &Groups) -> Vec<GroupId> {
     let mut quotas = Quotas::new(model, groups, model.partitions.len());
     let mut homes = vec![None; model.partitions.len()];
     let count_targets = |index: usize, group: GroupId| {
-        model.partitions[index].targets.iter().filter(|&&store| model.stores[store].group == Some(group)).count()
+        model.partitions[index]
+            .targets
+            .iter()
+            .filter(|&&store| model.stores[store].group == Some(group))
+            .count()
     };
     for (&group, stores) in groups {
         let indexes: BTreeSet<_> = stores.iter().flat_map(|&store| &model.stores[store].partitions).collect();
@@ -118,7 +130,8 @@ fn choose_homes(model: &Model, groups: &Groups) -> Vec<GroupId> {
         for (index, home) in homes.iter_mut().enumerate().filter(|(_, home)| home.is_none()) {
             // The primary's group comes first, because a backup moves without a change of roles.
             let partition = &model.partitions[index];
-            let stores = [partition.get_planned_primary()].into_iter().chain(partition.targets.iter().copied());
+            let stores =
+                [partition.get_planned_primary()].into_iter().chain(partition.targets.iter().copied());
             *home = stores
                 .filter_map(|store| model.stores[store].group)
                 .find(|&group| count_targets(index, group) >= min_count && quotas.try_reserve(group));
@@ -134,10 +147,14 @@ fn remove_surplus(model: &Model, indexes: &mut Vec<usize>, kept_count: usize) {
     }
     let get_targets = |index: usize| &model.partitions[index].targets;
     let mut replica_counts = BTreeMap::<usize, usize>::new();
-    indexes.iter().flat_map(|&index| get_targets(index)).for_each(|&store| *replica_counts.entry(store).or_default() += 1);
+    indexes
+        .iter()
+        .flat_map(|&index| get_targets(index))
+        .for_each(|&store| *replica_counts.entry(store).or_default() += 1);
     while indexes.len() > kept_count {
         let position = (0..indexes.len()).max_by_key(|&position| {
-            let replica_count: usize = get_targets(indexes[position]).iter().map(|store| replica_counts[store]).sum();
+            let replica_count: usize =
+                get_targets(indexes[position]).iter().map(|store| replica_counts[store]).sum();
             (replica_count, Reverse(model.partitions[indexes[position]].load))
         });
         for store in get_targets(indexes.swap_remove(position.expect("a partition remains"))) {
@@ -156,11 +173,15 @@ fn move_replica(model: &mut Model, index: usize, home: GroupId, max_load: u64) -
     let can_succeed = |store: &Store| store.accepts_primaries() && store.load + load <= max_load;
     for donor in donors {
         let others: StoreList = targets.iter().copied().filter(|store| *store != donor).collect();
-        let successors = others.iter().copied().filter(|&store| donor == primary && can_succeed(&model.stores[store]));
-        let successor = successors.min_by_key(|&store| (model.stores[store].load, model.stores[store].primaries.len()));
+        let successors =
+            others.iter().copied().filter(|&store| donor == primary && can_succeed(&model.stores[store]));
+        let successor =
+            successors.min_by_key(|&store| (model.stores[store].load, model.stores[store].primaries.len()));
         let is_receiver_successor = donor == primary && successor.is_none();
         let filter = |_, store: &Store| {
-            store.group == Some(home) && store.has_room(size_bytes) && (!is_receiver_successor || can_succeed(store))
+            store.group == Some(home)
+                && store.has_room(size_bytes)
+                && (!is_receiver_successor || can_succeed(store))
         };
         let receiver = model.choose_receiver(index, &others, false, filter);
         if let Some(receiver) =

@@ -132,8 +132,7 @@ pub fn balance_replica_counts(model: &mut Model, busy_groups: &BTreeSet<GroupId>
 fn balance_group_counts(model: &mut Model, mut stores: Vec<usize>) {
     stores.retain(|&store| model.stores[store].is_balanced());
     let get_key = |model: &Model, store: usize| (model.stores[store].partitions.len(), store);
-    let mut donors: BTreeSet<_> =
-        stores.into_iter().map(|store| get_key(model, store)).collect();
+    let mut donors: BTreeSet<_> = stores.into_iter().map(|store| get_key(model, store)).collect();
     let mut receivers = donors.clone();
     let mut zone_failure_counts = vec![0; model.stores.len()];
     let mut examined_count = 0;

@@ -221,8 +221,11 @@ impl Cluster {
     }
 
     fn build_manager_settings(&self, address: Address, managers: Vec<Address>) -> ManagerSettings {
+        let mut defaults = ManagerSettings::new(address, managers);
+        defaults.placement_group_size =
+            self.tuning.placement_group_size.unwrap_or(defaults.placement_group_size);
         if self.padding.is_some() {
-            return ManagerSettings::new(address, managers);
+            return defaults;
         }
         let tuning = &self.tuning;
         ManagerSettings {
@@ -233,7 +236,7 @@ impl Cluster {
             checkpoint_bytes: tuning.manager_checkpoint_bytes,
             retained_entry_count: tuning.manager_retained_entry_count,
             log: self.build_log_settings(),
-            ..ManagerSettings::new(address, managers)
+            ..defaults
         }
     }
 

@@ -119,6 +119,9 @@ pub struct Tuning {
     pub stability_period_ms: u64,
     pub manager_checkpoint_bytes: usize,
     pub manager_retained_entry_count: usize,
+    /// Replaces the default size of the placement groups.
+    #[serde(default)]
+    pub placement_group_size: Option<usize>,
 }
 
 impl Tuning {

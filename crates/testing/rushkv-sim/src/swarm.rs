@@ -105,6 +105,8 @@ pub fn draw_plan(seed: u64) -> Plan {
         faults: Vec::new(),
         outages: Vec::new(),
     };
+    // From six servers on, such groups split, and dissolve when a server is removed.
+    plan.tuning.placement_group_size = [None, Some(3), Some(3), Some(4)][(seed / 32 % 4) as usize];
     if random.draw_chance(1, 16) {
         enable_large_values(&mut plan, choose_value(&mut random, &[32 << 10, 128 << 10, 512 << 10, 2 << 20]));
     }
@@ -274,6 +276,7 @@ fn draw_tuning(random: &mut Random) -> Tuning {
         stability_period_ms: choose_value(random, &[50, 200, 1_000]),
         manager_checkpoint_bytes: draw_magnitude(random, 256, 64 << 10) as usize,
         manager_retained_entry_count: choose_value(random, &[1, 4, 1_024]),
+        placement_group_size: None,
     }
 }
 

@@ -10,6 +10,7 @@ mod feature_version;
 pub mod format1;
 mod history;
 mod managers;
+mod placement_groups;
 mod rebuild;
 mod recovery_points;
 mod stores;
@@ -18,7 +19,7 @@ mod witnesses;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use rushkv_placement::Move;
+use rushkv_placement::{GroupAssignment, Move};
 use rushkv_types::control::Proposal;
 use rushkv_types::extension::Extensions;
 use rushkv_types::{
@@ -143,6 +144,8 @@ pub enum Command {
         member: Member,
         count: u32,
     },
+    /// Replaces the placement groups.
+    AssignGroups(GroupAssignment),
     /// All managers have restarted, so their disks may be old.
     RecordRestart,
     /// Two members of each of `partitions` have followed the restart at `restart_revision`.
@@ -236,6 +239,7 @@ impl ClusterState {
             Command::Register { store, info, boot_id, previous_incarnation } => {
                 self.register_store(store, info, boot_id, previous_incarnation, effects);
             }
+            Command::AssignGroups(groups) => self.set_placement_groups(groups, effects),
             Command::Place(placement) => self.place_partitions(placement, effects),
             Command::Propose { proposer, proposals } => {
                 effects.involved_stores.push(proposer.store);

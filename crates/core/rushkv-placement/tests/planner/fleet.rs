@@ -3,7 +3,8 @@
 use std::collections::BTreeMap;
 
 use rushkv_placement::{
-    Availability, GroupAssignment, PartitionLoad, Plan, PlanInput, build_first_configuration, place_partitions, plan_moves,
+    Availability, GroupAssignment, PartitionLoad, Plan, PlanInput, build_first_configuration,
+    place_partitions, plan_moves,
 };
 use rushkv_types::storage::DiskSpace;
 use rushkv_types::{ClusterMap, Member, Random, StoreId, StoreInfo, StoreRecord, StoreState};

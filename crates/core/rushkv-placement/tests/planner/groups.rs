@@ -30,7 +30,10 @@ fn assert_even_and_spread(fleet: &Fleet, max_peer_count: usize) {
     // A group holds a whole number of partitions, which five zones of unequal size cannot always share evenly.
     let max_replica_spread = if fleet.zone_count == 5 { 2 } else { 1 };
     let (primary_spread, replica_spread) = fleet.compute_count_spreads();
-    assert!(primary_spread <= 1 && replica_spread <= max_replica_spread, "{primary_spread}, {replica_spread}");
+    assert!(
+        primary_spread <= 1 && replica_spread <= max_replica_spread,
+        "{primary_spread}, {replica_spread}"
+    );
     assert_eq!(count_shared_domains(fleet, |info| &info.host), 0);
     assert!(fleet.zone_count < 3 || count_shared_domains(fleet, |info| &info.zone) == 0);
     let peer_count = list_peer_counts(fleet).pop().unwrap();
@@ -149,12 +152,15 @@ fn zone_loss_starts_no_copy() {
 #[test]
 fn skewed_load_ends_near_its_lower_bound() {
     let mut percents = Vec::new();
-    for (seed, exponent) in (1..=3).flat_map(|seed| [0.2, 0.3, 0.4, 0.6, 0.99].map(|exponent| (seed, exponent))) {
+    for (seed, exponent) in
+        (1..=3).flat_map(|seed| [0.2, 0.3, 0.4, 0.6, 0.99].map(|exponent| (seed, exponent)))
+    {
         let mut fleet = create_full_fleet(seed);
         for _ in 0..3 {
             assign_zipf_load(&mut fleet, 850_000.0, exponent);
             let totals = fleet.run_until_settled();
-            let lower_bound = fleet.loads.iter().map(|load| load.operation_rate).max().unwrap().max(850_000 / 300);
+            let lower_bound =
+                fleet.loads.iter().map(|load| load.operation_rate).max().unwrap().max(850_000 / 300);
             let percent = 100 * fleet.list_totals().iter().map(|total| total.2).max().unwrap() / lower_bound;
             println!("exponent {exponent}: {percent}%, {totals:?}");
             percents.push(percent);
@@ -167,9 +173,11 @@ fn skewed_load_ends_near_its_lower_bound() {
 
 fn describe_fleet(name: &str, fleet: &Fleet, totals: &Totals) {
     let (peers, store_totals) = (list_peer_counts(fleet), fleet.list_totals());
-    let copysets: BTreeSet<BTreeSet<_>> = fleet.map.partitions.iter().map(|configuration| configuration.targets.iter().collect()).collect();
+    let copysets: BTreeSet<BTreeSet<_>> =
+        fleet.map.partitions.iter().map(|configuration| configuration.targets.iter().collect()).collect();
     let hottest_rate = fleet.loads.iter().map(|load| load.operation_rate).max().unwrap();
-    let mean_rate = fleet.loads.iter().map(|load| load.operation_rate).sum::<u64>() / store_totals.len() as u64;
+    let mean_rate =
+        fleet.loads.iter().map(|load| load.operation_rate).sum::<u64>() / store_totals.len() as u64;
     println!(
         "size {}, {name}: {} copies in {} rounds, {} swaps; peers median {} max {}; {} copysets; replicas {} to {}; primaries {} to {}; busiest {}% of the bound",
         fleet.group_size.min(fleet.stores.len()),
@@ -200,7 +208,9 @@ fn measure_group_sizes() {
         };
         run_case("new", &Fleet::run_until_settled);
         for batch_size in [30, 3, 1] {
-            run_case(&format!("30 join in batches of {batch_size}"), &|fleet| add_in_batches(fleet, 30, batch_size));
+            run_case(&format!("30 join in batches of {batch_size}"), &|fleet| {
+                add_in_batches(fleet, 30, batch_size)
+            });
         }
         run_case("one is lost", &|fleet| lose_store(fleet, 0));
         run_case("one is lost and later replaced", &|fleet| {

@@ -252,7 +252,12 @@ fn planner_settles_after_any_sequence_of_events() {
 #[allow(clippy::disallowed_methods, clippy::disallowed_types, reason = "the measurement steers nothing")]
 fn measure_plan_time() {
     for (store_count, partition_count) in [(300, 2048), (1000, 16_384), (3000, 16_384)] {
-        let mut fleet = Fleet::with_groups(1, (store_count, partition_count), (3, 1), rushkv_placement::DEFAULT_GROUP_SIZE);
+        let mut fleet = Fleet::with_groups(
+            1,
+            (store_count, partition_count),
+            (3, 1),
+            rushkv_placement::DEFAULT_GROUP_SIZE,
+        );
         let measure_plan = |name: &str, fleet: &Fleet| {
             let started_at = std::time::Instant::now();
             let plan = fleet.compute_plan();

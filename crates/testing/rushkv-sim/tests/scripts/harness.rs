@@ -71,6 +71,7 @@ fn create_plan(seed: u64) -> Plan {
         stability_period_ms: 2_000,
         manager_checkpoint_bytes: 64 << 10,
         manager_retained_entry_count: 1_024,
+        placement_group_size: None,
     };
     let load = Load {
         native_client_count: 2,

@@ -29,6 +29,7 @@ mod manager_outages;
 mod manager_rebuild;
 mod membership;
 mod networks;
+mod placement_groups;
 mod reconciliation;
 mod reply_timeouts;
 mod restart;
