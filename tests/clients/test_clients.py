@@ -488,8 +488,9 @@ class ValkeyToolTest(unittest.TestCase):
         server.start_process()
         cluster.wait_until_healthy()
         self.assertEqual(sorted(run_cli(server, "--scan").split()), keys)
-        self.assertIn("use RKV.DBSIZE", run_cli(server, "--bigkeys"))
-        self.assertIn("Sampled 10 keys", run_cli(proxy, "--bigkeys"))
+        for option in ["--bigkeys", "--memkeys"]:
+            self.assertIn("use RKV.DBSIZE", run_cli(server, option))
+            self.assertIn("Sampled 10 keys", run_cli(proxy, option))
 
         def has_counted_keys() -> bool:  # It fails if a primary changes meanwhile.
             return "10 keys in 3" in run_cli(server, "--cluster", "info", server.address)
@@ -538,8 +539,6 @@ class ValkeyToolTest(unittest.TestCase):
             self.assertEqual(run_tool("valkey-cli", "-c", "INCR", key), "1\n")
         self.assertIn("All 16384 slots covered", run_tool("valkey-cli", "--cluster", "check", address))
         self.assertNotIn("ERR", run_tool("valkey-cli", "--scan"))
-        for option in ["--bigkeys", "--memkeys"]:
-            self.assertNotIn("ERR", run_tool("valkey-cli", option))
         tests = ["set", "get", "incr", "sadd", "hset", "spop", "zadd", "zpopmin", "mset"]
         output = run_tool(
             "valkey-benchmark", "--cluster", "-q", "-n", "2000", "-r", "999", "-t", ",".join(tests)

@@ -6,7 +6,7 @@
 //! # The path of a request
 //!
 //! 1. `input` frames it in the received bytes, as a RESP command or a native call, and checks permissions.
-//!    Commands without keys are answered by `local`.
+//!    Commands without keys, and those of a transaction, go through `local` to the connection's `rushkv-session`.
 //! 2. `execution` asks the replicator for the route, and runs the request against the store. A read is
 //!    answered if the lease covers the time of its arrival. A write is appended to the log.
 //!    `backup_reads` answers confirmed reads at other members.
@@ -33,9 +33,9 @@ mod settings;
 pub use admin::statistics::{Metric, ServerCounters, ServerStatistics};
 
 pub use compat::resend_risk::{ResendRisk, UnfinishedWork};
-pub use frontend::local::{REDIS_VERSION, write_hello_reply};
 pub use frontend::single_shard::execute_single_shard_command;
-pub use frontend::users::{DEFAULT_USER_NAME, InvalidPasswordHash, PasswordHash, SALT_BYTES, User, UserRole};
+pub use frontend::users::{InvalidPasswordHash, PasswordHash, SALT_BYTES, User, UserRole};
+pub use rushkv_session::DEFAULT_USER_NAME;
 pub use server::Server;
 pub use settings::{DEFAULT_REPLY_TIMEOUT, ServerSettings};
 

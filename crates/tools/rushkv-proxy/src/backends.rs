@@ -9,6 +9,7 @@ use rushkv_cli_support::frontend::Frontend;
 use rushkv_client::{Client, ClientConfig, ClientCounters, Connection, Credentials};
 use rushkv_runtime::generate_random_bytes;
 use rushkv_server::PasswordHash;
+use rushkv_session::DEFAULT_USER_NAME;
 
 use super::CommandResult;
 use super::fan_out::FanOutLimiter;
@@ -24,6 +25,7 @@ struct UserBackend {
 
 /// A connection that has authenticated.
 struct Login {
+    user_name: String,
     client: Client,
     /// Whether the servers refused the credentials at the previous check.
     was_refused: bool,
@@ -48,8 +50,18 @@ impl Backends {
     }
 
     /// Records that the connection `id` acts through `client`, which [`Self::authenticate_user`] has returned.
-    pub fn record_login(&self, id: u64, client: Client) {
-        self.logins.borrow_mut().insert(id, Login { client, was_refused: false });
+    pub fn record_login(&self, id: u64, client: Client, user_name: &[u8]) {
+        let user_name = String::from_utf8_lossy(user_name).into_owned();
+        self.logins.borrow_mut().insert(id, Login { user_name, client, was_refused: false });
+    }
+
+    /// Returns the user as whom the authenticated connection `id` acts.
+    pub fn get_user_name(&self, id: u64) -> String {
+        match (self.logins.borrow().get(&id), &self.config.settings.credentials) {
+            (Some(login), _) => login.user_name.clone(),
+            (None, Some(credentials)) => credentials.user.clone(),
+            (None, None) => DEFAULT_USER_NAME.to_owned(),
+        }
     }
 
     pub fn remove_login(&self, id: u64) {

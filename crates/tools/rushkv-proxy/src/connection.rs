@@ -137,7 +137,7 @@ pub async fn serve_connection(
     account: MemoryAccount,
     stop_signal: Rc<StopSignal>,
 ) -> io::Result<()> {
-    let stop_listener = stop_signal.add_listener(session.id).await;
+    let stop_listener = stop_signal.add_listener(session.state.id).await;
     let (socket, parser) = (Socket::new(stream, tcp_state), RequestParser::default());
     let mut connection = Connection {
         socket,

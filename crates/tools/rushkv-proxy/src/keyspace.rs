@@ -7,9 +7,10 @@ use std::collections::VecDeque;
 use std::ops::ControlFlow;
 
 use rushkv_client::{Client, Request};
-use rushkv_commands::{Command, RANDOM_KEY_PAGE_SIZE, RandomKeySearch, SYNTAX_ERROR, ScanOptions};
+use rushkv_commands::{RANDOM_KEY_PAGE_SIZE, RandomKeySearch};
 use rushkv_resp::limits::check_limit;
 use rushkv_resp::{Reply, ReplyWriter, encode_request};
+use rushkv_session::KeyspaceCommand;
 use rushkv_types::{PartitionId, SLOT_COUNT, Slot, Version, get_partition, get_slot_range};
 
 use super::{CommandResult, UNEXPECTED_REPLY, fetch_reply};
@@ -37,36 +38,46 @@ impl<'a> Keyspace<'a> {
         Ok(Self { client, partition_count: client.get_partition_count().ok_or(UNEXPECTED_REPLY)? })
     }
 
-    /// Returns the number of calls of `command`, if it calls all partitions at once.
-    pub fn count_parallel_calls(&self, command: Command<'_>) -> Option<usize> {
-        matches!(command.spec.name, "dbsize" | "rkv.dbsize" | "flushall" | "flushdb" | "exec")
-            .then_some(self.partition_count as usize)
+    pub(crate) fn get_partition_count(&self) -> usize {
+        self.partition_count as usize
     }
 
-    /// Executes one of the commands of this module.
-    pub async fn execute_command(&self, command: Command<'_>, writer: &mut ReplyWriter<'_>) -> CommandResult {
-        match (command.spec.name, command.arguments) {
-            ("scan", arguments) => {
-                let options = ScanOptions::parse_key_scan(arguments)?;
+    /// Executes `command`, which has been parsed from `arguments`.
+    pub(crate) async fn execute_command(
+        &self,
+        command: &KeyspaceCommand<'_>,
+        arguments: &[&[u8]],
+        writer: &mut ReplyWriter<'_>,
+    ) -> CommandResult {
+        match command {
+            KeyspaceCommand::Scan(options) => {
                 let (cursor, keys) =
                     self.scan_keys(options.cursor, false, options.count, &arguments[2..]).await?;
                 writer.write_array_header(2);
                 writer.write_bulk(cursor.to_string());
                 write_keys(&keys, writer);
             }
-            ("keys", arguments) => write_keys(&self.list_keys(arguments[1]).await?, writer),
-            ("randomkey", _) => writer.write_optional_bulk(self.draw_key().await?.as_deref()),
-            ("dbsize" | "rkv.dbsize", _) => writer.write_integer(self.count_keys().await?),
-            (_, [_, mode]) if !mode.eq_ignore_ascii_case(b"sync") && !mode.eq_ignore_ascii_case(b"async") => {
-                return Err(SYNTAX_ERROR.into());
+            KeyspaceCommand::ListKeys(pattern) => write_keys(&self.list_keys(pattern).await?, writer),
+            KeyspaceCommand::DrawKey => writer.write_optional_bulk(self.draw_key().await?.as_deref()),
+            KeyspaceCommand::CountEndpointKeys | KeyspaceCommand::CountClusterKeys => {
+                writer.write_integer(self.count_keys().await?)
             }
-            (_, [_] | [_, _]) => {
+            KeyspaceCommand::Flush => {
                 self.flush_partitions().await?;
                 writer.write_ok();
             }
-            _ => return Err(SYNTAX_ERROR.into()),
         }
         Ok(())
+    }
+
+    /// Returns the fewest backups of any partition. `connection_id` selects the server that is asked.
+    pub(crate) async fn fetch_backup_count(&self, connection_id: u64) -> CommandResult<u64> {
+        let partition = PartitionId((connection_id % u64::from(self.partition_count)) as u32);
+        match self.call_partition(partition, &[b"BACKUPS"]).await {
+            // A server of 0.3.0 does not tell, but every configuration has a backup.
+            Err(error) if error.as_bytes().starts_with(b"ERR unknown command") => Ok(1),
+            result => Ok(result?.as_integer().ok_or(UNEXPECTED_REPLY)? as u64),
+        }
     }
 
     /// Returns the number of keys in all partitions.

@@ -28,6 +28,7 @@ mod session;
 mod socket;
 mod stop_signal;
 mod tcp_state;
+mod transactions;
 mod unwritten_pops;
 mod watches;
 
@@ -50,6 +51,7 @@ use rushkv_runtime::{
     compute_max_clients, has_reserved_descriptor, raise_file_limit, serve_monitoring,
 };
 use rushkv_server::DEFAULT_REPLY_TIMEOUT;
+use rushkv_session::{CommandResult, Endpoint};
 use socket2::{SockRef, TcpKeepalive};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Builder;
@@ -74,8 +76,6 @@ const KEEPALIVE_TIME: Duration = Duration::from_secs(60);
 /// A request and a reply of the maximum sizes must fit, with their copies.
 const MIN_THREAD_MEMORY_BYTES: u64 = 192 << 20;
 const UNEXPECTED_REPLY: &str = "ERR a server sent a reply of an unexpected type";
-
-type CommandResult<T = ()> = Result<T, CommandError>;
 
 /// The arguments of `rushkv proxy`.
 #[derive(clap::Args)]
@@ -117,6 +117,7 @@ struct ProxySettings {
     advertised_address: Option<String>,
     allows_non_atomic: bool,
     thread_memory_bytes: usize,
+    endpoint: Endpoint<'static>,
 }
 
 struct AcceptedConnection {
@@ -132,16 +133,8 @@ enum Message {
     StopRequested(oneshot::Sender<()>),
 }
 
-/// Runs the proxy until SIGTERM or SIGINT, and then until its clients have their replies.
-pub fn run_proxy(options: &ProxyOptions) -> anyhow::Result<()> {
-    ensure!(
-        options.thread_memory >= MIN_THREAD_MEMORY_BYTES,
-        "--thread-memory is {} bytes, expected at least {}MiB",
-        options.thread_memory,
-        MIN_THREAD_MEMORY_BYTES >> 20
-    );
-    // A thread must not block on a full standard error.
-    LogWriter::install("warn", false)?;
+/// Returns the frontend of `options`, with the timeouts and limits of its native clients.
+fn load_frontend(options: &ProxyOptions) -> anyhow::Result<Frontend> {
     let mut frontend = options.frontend.load_frontend()?;
     options.reads.apply_options(&mut frontend.cluster.settings);
     // The backpressure of the budget must start before the native client refuses calls.
@@ -152,17 +145,37 @@ pub fn run_proxy(options: &ProxyOptions) -> anyhow::Result<()> {
     let factor = (options.thread_memory as usize).div_ceil(limits.max_request_bytes);
     limits.max_call_count = limits.max_call_count.saturating_mul(factor);
     limits.max_request_bytes = limits.max_request_bytes.saturating_mul(factor);
-    let settings = ProxySettings {
-        frontend,
-        advertised_address: options.advertise.clone(),
-        allows_non_atomic: options.allow_non_atomic,
-        thread_memory_bytes: options.thread_memory as usize,
-    };
+    Ok(frontend)
+}
+
+/// Runs the proxy until SIGTERM or SIGINT, and then until its clients have their replies.
+pub fn run_proxy(options: &ProxyOptions) -> anyhow::Result<()> {
+    ensure!(
+        options.thread_memory >= MIN_THREAD_MEMORY_BYTES,
+        "--thread-memory is {} bytes, expected at least {}MiB",
+        options.thread_memory,
+        MIN_THREAD_MEMORY_BYTES >> 20
+    );
+    // A thread must not block on a full standard error.
+    LogWriter::install("warn", false)?;
+    let frontend = load_frontend(options)?;
     let file_limit = raise_file_limit();
     let max_connection_count = compute_max_clients(file_limit).min(options.max_connections as usize);
     if max_connection_count < options.max_connections as usize {
         eprintln!("the limit of {file_limit} open files allows only {max_connection_count} connections");
     }
+    let client_buffer_bytes = options.thread_memory as usize * options.threads.get();
+    let settings = ProxySettings {
+        endpoint: Endpoint {
+            max_connections: max_connection_count,
+            client_buffer_bytes,
+            ..Endpoint::default()
+        },
+        frontend,
+        advertised_address: options.advertise.clone(),
+        allows_non_atomic: options.allow_non_atomic,
+        thread_memory_bytes: options.thread_memory as usize,
+    };
     let (listener, metrics) = (bind_listener(settings.frontend.address)?, SharedMetrics::new());
     let mut senders = Vec::new();
     for thread_index in 0..options.threads.get() {
@@ -287,6 +300,7 @@ async fn serve_connections(
             }
         };
         let mut session = Session::new(id, backends.clone(), metrics.clone(), settings.allows_non_atomic);
+        session.endpoint = settings.endpoint;
         let (tls, advertised_address) = (settings.frontend.tls.clone(), settings.advertised_address.clone());
         let stop_signal = stop_signal.clone();
         // An error concerns only this connection, and ends it.
@@ -296,6 +310,7 @@ async fn serve_connections(
             SockRef::from(&stream).set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE_TIME))?;
             let (tcp_state, stream) = (TcpState::new(&stream), TcpStream::from_std(stream)?);
             let local_address = stream.local_addr()?;
+            session.peer_address = stream.peer_addr()?.to_string();
             let Some(tls) = tls else {
                 session.advertised_address = choose_address(advertised_address, local_address, None);
                 return serve_connection(stream, tcp_state, session, account, stop_signal).await;

@@ -63,25 +63,8 @@ pub struct SplitRequest {
 }
 
 impl SplitRequest {
-    pub fn list_slots(&self) -> Vec<Slot> {
-        self.groups.keys().copied().collect()
-    }
-
-    pub fn is_write(&self) -> bool {
-        self.groups.values().any(|group| group.is_write)
-    }
-
-    pub fn has_watches(&self) -> bool {
-        !self.watches.is_empty()
-    }
-
     pub fn has_keys(&self) -> bool {
         !self.groups.is_empty()
-    }
-
-    /// Returns whether the request cannot be part of a batch, because it has watches, or needs a server but has no slot.
-    pub fn is_exclusive(&self) -> bool {
-        !self.watches.is_empty() || (self.has_time && self.groups.is_empty())
     }
 
     pub fn get_memory_bytes(&self) -> usize {
@@ -226,7 +209,7 @@ impl SplitRequest {
         (self.groups.iter().map(create_part).collect(), self.into_merge_plan(is_transaction, protocol))
     }
 
-    /// Runs a transaction that has no keys or for which [`Self::is_exclusive`] holds, and returns its reply.
+    /// Runs a transaction that has watches or no keys, and returns its reply.
     pub async fn execute_exclusive(mut self, client: &Client, protocol: Protocol) -> Vec<u8> {
         self.append_time();
         let Some((&slot, group)) = self.groups.first_key_value() else {

@@ -3,7 +3,7 @@
 //! The servers record watches, and refuse a transaction that may have lost one. The proxy only tells them which connection a
 //! request belongs to, and when a watch ends.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use rushkv_client::{Client, Request};
 use rushkv_commands::{
@@ -56,6 +56,10 @@ impl Drop for WatchSession {
 impl WatchSession {
     pub fn has_open_watch(&self) -> bool {
         self.open_watch.is_some()
+    }
+
+    pub fn get_connection_age(&self) -> Duration {
+        self.connected_at.elapsed()
     }
 
     /// Returns the annotation for a transaction.

@@ -175,7 +175,7 @@ impl Server {
             duration: self.now - arrived_at,
             arguments,
             client_address: client.description.address.clone(),
-            client_name: client.description.name.clone(),
+            client_name: client.session.name.clone(),
         });
         log.next_id += 1;
         log.charge_entry(self.now);

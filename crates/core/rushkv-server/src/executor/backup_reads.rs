@@ -40,7 +40,7 @@ impl Server {
                 if self
                     .clients
                     .get_connection(origin.connection)
-                    .is_some_and(|connection| connection.is_read_only) =>
+                    .is_some_and(|connection| connection.session.is_read_only) =>
             {
                 ReadMode::Spread
             }

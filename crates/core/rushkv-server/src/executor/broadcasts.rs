@@ -2,7 +2,7 @@
 //!
 //! Each batch has its own timeout, so the number of partitions does not decide whether a command times out.
 
-use rushkv_commands::{LOST_WATCH_ERROR, SYNTAX_ERROR};
+use rushkv_commands::LOST_WATCH_ERROR;
 use rushkv_resp::Reply;
 use rushkv_types::driver::Host;
 use rushkv_types::{FeatureVersion, PartitionId, Version, WallTime};
@@ -64,11 +64,6 @@ pub(crate) fn run_cluster_dbsize(server: &mut Server, call: &mut Invocation<'_>)
 }
 
 pub(crate) fn run_flush(server: &mut Server, call: &mut Invocation<'_>) -> CommandResult {
-    match call.arguments {
-        [_] => {}
-        [_, mode] if mode.eq_ignore_ascii_case(b"sync") || mode.eq_ignore_ascii_case(b"async") => {}
-        _ => return Err(SYNTAX_ERROR.into()),
-    }
     // The client may have repeated the flush elsewhere during a freeze of this server, and written again.
     if server.is_command_abandoned(call.connection) {
         return Err("TIMEDOUT the flush waited too long before its start; the request was not applied".into());

@@ -2,11 +2,12 @@
 
 use std::ops::Range;
 
-use rushkv_commands::{Command, CommandError, RequestBody, SharedBuffer, Watch, resolve_command};
+use rushkv_commands::{Command, RequestBody, SharedBuffer, Watch, resolve_command};
 use rushkv_replication::{Arrival, SizeClass};
 use rushkv_resp::limits::{LimitError, MAX_REQUEST_BYTES, check_limit};
 use rushkv_resp::native::{Batch, Envelope, ReadMode, Tag};
-use rushkv_resp::{Arguments, ParsedRequest, Protocol, RequestParser, split_arguments};
+use rushkv_resp::{Protocol, split_arguments};
+pub(crate) use rushkv_session::{merge_slots, visit_commands};
 use rushkv_store::Ticket;
 use rushkv_types::driver::ConnectionId;
 use rushkv_types::{Duration, Instant, PartitionId, Slot, Version};
@@ -16,7 +17,6 @@ use crate::compat::reply_timeouts::ReplyTimeouts;
 use crate::executor::blocking::BlockingOrder;
 use crate::forwarding::pipelines::PipelinePosition;
 use crate::frontend::clients::Clients;
-use crate::frontend::local::CommandResult;
 use crate::frontend::reply_queue::ReplyIndex;
 
 /// Where within its connection a reply goes.
@@ -310,50 +310,5 @@ impl ParkedRequest {
             return visit(&[resolve_command(&arguments).expect("a parked request has been validated")]);
         }
         visit_commands(frames, visit).expect("a parked request has been validated")
-    }
-}
-
-/// Parses and resolves the concatenated RESP arrays in `frames`, and calls `visit` with the commands.
-/// One command needs no allocation.
-#[inline]
-pub(crate) fn visit_commands<T>(
-    mut frames: &[u8],
-    visit: impl FnOnce(&[Command<'_>]) -> T,
-) -> CommandResult<T> {
-    if frames.is_empty() {
-        return Ok(visit(&[]));
-    }
-    let first_arguments = take_arguments(&mut frames)?;
-    if frames.is_empty() {
-        return Ok(visit(&[resolve_command(&first_arguments)?]));
-    }
-    // One flat list keeps the memory of a transaction of many short commands proportional to its size.
-    let (mut boundaries, mut arguments) = (vec![0, first_arguments.len()], first_arguments);
-    while !frames.is_empty() {
-        arguments.extend_from_slice(&take_arguments(&mut frames)?);
-        boundaries.push(arguments.len());
-    }
-    let commands = boundaries.windows(2).map(|bounds| resolve_command(&arguments[bounds[0]..bounds[1]]));
-    Ok(visit(&commands.collect::<CommandResult<Vec<_>>>()?))
-}
-
-#[inline]
-fn take_arguments<'a>(frames: &mut &'a [u8]) -> CommandResult<Arguments<'a>> {
-    match RequestParser::default().parse_request(frames) {
-        Ok(ParsedRequest::Request { length, .. }) if frames[0] == b'*' => {
-            Ok(split_arguments(frames.split_off(..length).expect("the parser consumed this many bytes")))
-        }
-        Ok(ParsedRequest::Oversized { error, .. }) => Err(error.into()),
-        Ok(_) => Err("ERR Protocol error: a call must consist of complete, non-empty RESP arrays".into()),
-        Err(error) => Err(format!("ERR {error}").into()),
-    }
-}
-
-/// Returns the one slot that `slot` and `other_slot` name, if any.
-#[inline]
-pub(crate) fn merge_slots(slot: Option<Slot>, other_slot: Option<Slot>) -> CommandResult<Option<Slot>> {
-    match (slot, other_slot) {
-        (Some(slot), Some(other_slot)) if slot != other_slot => Err(CommandError::CROSS_SLOT),
-        _ => Ok(slot.or(other_slot)),
     }
 }

@@ -14,7 +14,7 @@ use rushkv_resp::limits::check_limit;
 use rushkv_resp::{Protocol, Reply, ReplyWriter, encode_request, parse_integer, parse_reply};
 use rushkv_store::KeyPage;
 use rushkv_types::driver::{ConnectionId, Host};
-use rushkv_types::{Duration, PartitionId, SLOT_COUNT, Slot, Version, get_partition, get_slot_range};
+use rushkv_types::{PartitionId, SLOT_COUNT, Slot, Version, get_partition, get_slot_range};
 
 use crate::Server;
 use crate::compat::forwarded_scans::FORWARDED_REQUEST_BYTES;
@@ -108,13 +108,16 @@ impl Task {
     }
 }
 
-pub(crate) fn run_scan(server: &mut Server, call: &mut Invocation<'_>) -> CommandResult {
-    let options = ScanOptions::parse_key_scan(call.arguments)?;
+pub(crate) fn run_scan(
+    server: &mut Server,
+    call: &mut Invocation<'_>,
+    options: &ScanOptions<'_>,
+) -> CommandResult {
     begin_scan(server, call, call.arguments, options.cursor, Some(options.count), None)
 }
 
-pub(crate) fn run_keys(server: &mut Server, call: &mut Invocation<'_>) -> CommandResult {
-    begin_scan(server, call, &[b"SCAN", b"0", b"COUNT", b"1000", b"MATCH", call.arguments[1]], 0, None, None)
+pub(crate) fn run_keys(server: &mut Server, call: &mut Invocation<'_>, pattern: &[u8]) -> CommandResult {
+    begin_scan(server, call, &[b"SCAN", b"0", b"COUNT", b"1000", b"MATCH", pattern], 0, None, None)
 }
 
 pub(crate) fn run_randomkey(server: &mut Server, call: &mut Invocation<'_>) -> CommandResult {
@@ -350,7 +353,7 @@ impl Server {
                 let connection =
                     self.clients.get_connection(origin.connection).expect("the task has a connection");
                 let mut reply = Vec::new();
-                ReplyWriter::new(&mut reply, connection.protocol).write_optional_bulk(key.as_deref());
+                ReplyWriter::new(&mut reply, connection.session.protocol).write_optional_bulk(key.as_deref());
                 self.send_reply(host, origin, Version::NONE, &reply);
             },
         )
@@ -409,7 +412,8 @@ impl Server {
     }
 
     /// Runs `RKV.PARTITION partition (DBSIZE | FLUSHALL | VERSION | SCAN cursor [options])`. Only `FLUSHALL` uses `envelope`.
-    /// [`crate::compat::reply_timeouts`] has `FENCE`. `LOSTWATCHES session_id age_us` is [`Self::submit_watch_check`].
+    /// [`crate::compat::reply_timeouts`] has `FENCE`. `LOSTWATCHES session_id age_us` is [`Self::submit_proxy_watch_check`],
+    /// and `BACKUPS` is the proxy's `WAIT`.
     pub(crate) fn submit_partition_command(
         &mut self,
         host: &mut dyn Host,
@@ -425,16 +429,20 @@ impl Server {
             [_, _, name] if name.eq_ignore_ascii_case(b"fence") => {
                 return self.submit_fence(host, origin, partition, envelope);
             }
+            [_, _, name] if name.eq_ignore_ascii_case(b"backups") => {
+                self.check_role(
+                    self.get_identity(origin.connection),
+                    crate::UserRole::ReadOnly,
+                    "rkv.partition",
+                )?;
+                let reply = format!(":{}\r\n", self.count_guaranteed_backups());
+                self.send_reply(host, origin, Version::NONE, reply.as_bytes());
+                return Ok(());
+            }
             [_, _, name, session_id, age_us]
                 if name.eq_ignore_ascii_case(b"lostwatches") && !origin.is_ordered() =>
             {
-                let identity = self.get_identity(origin.connection);
-                self.check_role(identity, crate::UserRole::ReadOnly, "rkv.partition")?;
-                let session_id = parse_integer_argument(session_id)? as u64;
-                let age = Duration::from_micros(parse_integer_argument(age_us)? as u64);
-                let user = self.get_user_name(identity).to_owned();
-                self.submit_watch_check(host, origin, partition, (&user, session_id, age));
-                return Ok(());
+                return self.submit_proxy_watch_check(host, origin, partition, session_id, age_us);
             }
             _ => {}
         }

@@ -250,7 +250,7 @@ impl Server {
 
     fn get_retry_style(&self, origin: Origin) -> RetryStyle {
         let connection = self.clients.get_connection(origin.connection);
-        RetryStyle::from_library_name(connection.map_or("", |each| &each.description.library_name))
+        RetryStyle::from_library_name(connection.map_or("", |each| &each.session.library_name))
     }
 
     /// Returns whether a retryable error for the request of `origin` could make its library repeat an applied write.

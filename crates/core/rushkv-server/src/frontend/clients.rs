@@ -11,6 +11,7 @@ use std::collections::{BTreeSet, VecDeque};
 
 use rushkv_resp::limits::MAX_UNAUTHENTICATED_BYTES;
 use rushkv_resp::limits::MAX_VALUE_BYTES;
+use rushkv_session::Session;
 use rushkv_types::driver::{ConnectionId, Host};
 use rushkv_types::{Duration, Instant, LARGE_OUTPUT_BYTES};
 
@@ -171,6 +172,7 @@ impl Clients {
         now: Instant,
     ) {
         let mut connection = Box::<Connection>::default();
+        connection.session = Session::new(id);
         connection.description.address = address.to_owned();
         (connection.description.connected_at, connection.description.last_input_at) = (now, now);
         connection.description.last_read_at = now;

@@ -1,7 +1,8 @@
 //! The state of one client connection, and its limits.
 
+use rushkv_resp::RequestParser;
 use rushkv_resp::limits::{MAX_REQUEST_BYTES, MAX_UNAUTHENTICATED_BYTES, MAX_VALUE_BYTES};
-use rushkv_resp::{Protocol, RequestParser};
+use rushkv_session::Session;
 use rushkv_types::Instant;
 
 use crate::compat::abandoned_pops::PopState;
@@ -14,7 +15,7 @@ use crate::forwarding::pipelines::Pipelines;
 use crate::forwarding::tunnel::Tunnel;
 use crate::frontend::clients::LARGE_TRANSFER_BYTES;
 use crate::frontend::reply_queue::ReplyQueue;
-use crate::frontend::transaction::Transaction;
+use crate::frontend::transaction::WatchState;
 
 /// The size of parked requests at which a connection gets backpressure.
 const MAX_PARKED_BYTES: usize = 8 << 20;
@@ -69,13 +70,10 @@ pub(crate) enum Admission {
     Granted,
 }
 
-/// What CLIENT LIST shows.
+/// What CLIENT LIST shows besides the session.
 #[derive(Debug, Default)]
 pub(crate) struct ClientDescription {
     pub address: String,
-    pub name: String,
-    pub library_name: String,
-    pub library_version: String,
     pub connected_at: Instant,
     /// The estimated arrival of the latest input, and the time at which it was read.
     pub last_input_at: Instant,
@@ -96,16 +94,13 @@ pub(crate) struct Connection {
     pub has_short_input: bool,
     pub admission: Admission,
     pub output: ReplyQueue,
-    pub protocol: Protocol,
+    pub session: Session<WatchState>,
     /// Whether the connection carries frames of the native protocol.
     pub is_native: bool,
     /// Whether the connection has subscribed to the members of all partitions.
     pub receives_members: bool,
-    /// Whether the client has sent READONLY, so that a backup may answer its reads.
-    pub is_read_only: bool,
     pub identity: Identity,
     pub barrier: Barrier,
-    pub transaction: Option<Box<Transaction>>,
     /// The number of transactions that have sent WATCH.
     pub watch_count: u64,
     /// Whether a transaction without keys has been checked for a lost watch.
@@ -208,7 +203,12 @@ impl Connection {
             + self.parked_bytes
             + self.pipelines.get_memory_bytes()
             + self.uncommitted_reply_bytes
-            + self.transaction.as_ref().map_or(0, |transaction| transaction.get_memory_bytes())
+            + self.session.get_memory_bytes()
+            + self
+                .session
+                .transaction
+                .as_ref()
+                .map_or(0, |transaction| transaction.watch_state.get_memory_bytes())
             + self.task.as_ref().map_or(0, |task| task.get_memory_bytes())
     }
 

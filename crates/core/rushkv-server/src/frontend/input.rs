@@ -237,8 +237,8 @@ impl Server {
         };
         self.counters.commands += 1;
         if let Err(error) = result {
-            if caller.is_queuing {
-                self.abort_transaction(caller.id);
+            if let Some(connection) = self.clients.modify_connection(caller.id) {
+                connection.session.record_refusal();
             }
             self.send_error(host, Origin::new_ordered(caller.id), error);
         }
@@ -271,11 +271,9 @@ impl Server {
     ) -> CommandResult {
         self.check_command(caller.identity, command)?;
         let slot = command.compute_slot()?;
-        if caller.is_queuing && !matches!(command.spec.name, "exec" | "discard" | "quit" | "reset") {
-            return self.queue_command(host, caller.id, command, frame);
-        }
-        if (slot.is_none() && command.get_script_command().is_none()) || !command.spec.is_executable() {
-            self.run_local_command(host, caller, command);
+        let is_keyless = slot.is_none() && command.get_script_command().is_none();
+        if caller.is_queuing || is_keyless || !command.spec.is_executable() {
+            self.run_local_command(host, caller, command, frame);
             return Ok(());
         }
         let submission = Submission {
@@ -447,8 +445,8 @@ impl Caller {
         Self {
             id,
             identity: connection.identity,
-            protocol: connection.protocol,
-            is_queuing: connection.transaction.as_ref().is_some_and(|transaction| transaction.is_queuing()),
+            protocol: connection.session.protocol,
+            is_queuing: connection.session.is_queuing(),
             has_unanswered_requests: connection.output.get_reservation_count() > 0,
         }
     }

@@ -1,6 +1,7 @@
 //! The checks of a connection's identity against commands and keys.
 
 use rushkv_commands::Command;
+use rushkv_session::{NOT_AUTHENTICATED_ERROR, needs_authentication};
 use rushkv_types::driver::ConnectionId;
 
 use crate::frontend::connection::Identity;
@@ -30,7 +31,7 @@ impl Server {
     #[inline]
     fn get_user(&self, identity: Identity) -> CommandResult<Option<&User>> {
         match identity {
-            Identity::Unauthenticated => Err("NOAUTH Authentication required.".into()),
+            Identity::Unauthenticated => Err(NOT_AUTHENTICATED_ERROR.into()),
             Identity::Unrestricted => Ok(None),
             Identity::User(index) => Ok(Some(&self.settings.users[index])),
         }
@@ -68,9 +69,7 @@ impl Server {
     /// Returns an error unless `identity` may run `command` on all of its keys.
     #[inline]
     pub(crate) fn check_command(&self, identity: Identity, command: Command<'_>) -> CommandResult {
-        if identity == Identity::Unrestricted
-            || matches!(command.spec.name, "auth" | "hello" | "quit" | "reset" | "rkv.cluster")
-        {
+        if identity == Identity::Unrestricted || !needs_authentication(command) {
             return Ok(());
         }
         let role = match command.spec {

@@ -3,47 +3,26 @@
 use std::hash::BuildHasher;
 
 use foldhash::fast::FixedState;
-use rushkv_commands::{CommandError, SYNTAX_ERROR};
 use rushkv_resp::ReplyWriter;
+use rushkv_session::ClusterCommand;
 use rushkv_types::{
     ClusterMap, Configuration, EntryId, Epoch, Member, StoreId, StoreInfo, StoreRecord, StoreState,
-    compute_slot,
 };
 
 use crate::frontend::topology::{Topology, TopologyReply, format_node_id};
 
-/// Executes `CLUSTER` with `arguments` for a cluster whose only node has `address`. The replies depend on nothing else.
-pub fn execute_single_shard_command(
-    address: &str,
-    arguments: &[&[u8]],
-    writer: &mut ReplyWriter<'_>,
-) -> Result<(), CommandError> {
+/// Executes `command` for a cluster whose only node has `address`. The replies depend on nothing else.
+pub fn execute_single_shard_command(address: &str, command: ClusterCommand, writer: &mut ReplyWriter<'_>) {
     let store = StoreId(FixedState::default().hash_one(address));
-    let kind = match (&arguments[1].to_ascii_lowercase()[..], &arguments[2..]) {
-        (b"slots", []) => TopologyReply::Slots,
-        (b"shards", []) => TopologyReply::Shards,
-        (b"nodes", []) => TopologyReply::Nodes,
-        (b"info", []) => TopologyReply::Info,
-        (b"myid", []) => {
-            writer.write_bulk(format_node_id(store));
-            return Ok(());
-        }
-        (b"keyslot", [key]) => {
-            writer.write_unsigned(compute_slot(key).into());
-            return Ok(());
-        }
-        (b"slots" | b"shards" | b"nodes" | b"info" | b"myid" | b"keyslot", _) => {
-            return Err(SYNTAX_ERROR.into());
-        }
-        _ => {
-            return Err(
-                "ERR unknown subcommand. CLUSTER supports INFO, KEYSLOT, MYID, NODES, SHARDS, SLOTS.".into(),
-            );
-        }
+    let kind = match command {
+        ClusterCommand::Slots => TopologyReply::Slots,
+        ClusterCommand::Shards => TopologyReply::Shards,
+        ClusterCommand::Nodes => TopologyReply::Nodes,
+        ClusterCommand::Info => TopologyReply::Info,
+        ClusterCommand::MyId => return writer.write_bulk(format_node_id(store)),
     };
     let map = build_map(store, address);
     writer.write_raw(&Topology::default().encode_reply(writer.protocol, kind, &map, store));
-    Ok(())
 }
 
 fn build_map(store: StoreId, address: &str) -> ClusterMap {

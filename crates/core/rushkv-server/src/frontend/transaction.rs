@@ -1,13 +1,9 @@
-//! MULTI, EXEC, DISCARD, WATCH and UNWATCH.
-//!
-//! Commands are validated and stored until EXEC submits them as one request. WATCH reads the versions of
-//! its keys, and EXEC carries them as conditions, so no write has to look for connections that watch it.
+//! The requests of WATCH and EXEC. The state of a transaction is in `rushkv-session`.
 
 use std::ops::ControlFlow::{self, Break, Continue};
 
 use rushkv_commands::{Command, WATCH_CHUNK_KEY_COUNT, encode_version_reads};
 use rushkv_replication::TransactionToken;
-use rushkv_resp::limits::{MAX_REQUEST_BYTES, check_limit};
 use rushkv_resp::native::Watches;
 use rushkv_resp::{Reply, ReplyWriter};
 use rushkv_types::driver::{ConnectionId, Host};
@@ -25,9 +21,6 @@ use crate::frontend::local::{CommandResult, Invocation};
 /// server closes its connection, and continues the transaction on another one.
 const MAP_PROPAGATION_DELAY: Duration = Duration::from_millis(100);
 
-/// The size that a watched key is charged toward the limit of a request, besides its bytes.
-const WATCH_OVERHEAD_BYTES: usize = 40;
-
 /// A WATCH in progress. It reads the versions of [`WATCH_CHUNK_KEY_COUNT`] keys per turn, so that no turn is long.
 #[derive(Default)]
 struct PendingWatch {
@@ -39,52 +32,35 @@ struct PendingWatch {
     must_yield: bool,
 }
 
-/// The watches and the queued commands of one connection.
+/// The server's state for the watches of one transaction.
 #[derive(Default)]
-pub(crate) struct Transaction {
-    /// The encoding of [`Watches`].
-    watches: Vec<u8>,
-    /// The size of the watches, as charged toward the limit of a request.
-    charged_bytes: usize,
+pub(crate) struct WatchState {
     pending_watch: PendingWatch,
-    /// The partition's committed version at the first WATCH.
-    partition_version: Option<Version>,
     /// The partition of the first WATCH, until a command for it has been refused.
     guarded_partition: Option<PartitionId>,
     /// Present from the first WATCH on.
     token: Option<TransactionToken>,
-    /// The queued commands, present after MULTI.
-    frames: Option<Vec<u8>>,
-    /// Whether a command was refused after MULTI.
-    is_aborted: bool,
 }
 
-impl Transaction {
-    #[inline]
-    pub(crate) fn is_queuing(&self) -> bool {
-        self.frames.is_some()
-    }
+type Transaction = rushkv_session::Transaction<WatchState>;
 
-    pub(crate) fn has_watches(&self) -> bool {
-        !self.watches.is_empty()
-    }
-
+impl WatchState {
     pub(crate) fn get_memory_bytes(&self) -> usize {
-        self.watches.capacity()
-            + self.pending_watch.keys.capacity()
-            + self.frames.as_ref().map_or(0, Vec::capacity)
+        self.pending_watch.keys.capacity()
     }
+}
 
-    /// Adds a watch for the next pending key at each of `versions`.
-    fn add_watches(&mut self, versions: &[Reply<'_>]) {
-        let start_bytes = self.watches.len();
-        for ((key, _), version) in self.pending_watch.get_next_keys().zip(versions) {
-            // A reply that is no version makes the watch fail at EXEC.
-            let version = version.as_integer().map_or(Version::MAX, |version| Version(version as u64));
-            Watches::append_watch(&mut self.watches, key, version);
-        }
-        self.pending_watch.offset += self.watches.len() - start_bytes;
+/// Adds a watch for the next pending key of `transaction` at each of `versions`.
+fn add_watches(transaction: &mut Transaction, versions: &[Reply<'_>]) {
+    let mut pending_watch = std::mem::take(&mut transaction.watch_state.pending_watch);
+    let start_bytes = transaction.get_watches().as_bytes().len();
+    for ((key, _), version) in pending_watch.get_next_keys().zip(versions) {
+        // A reply that is no version makes the watch fail at EXEC.
+        transaction
+            .add_watch(key, version.as_integer().map_or(Version::MAX, |version| Version(version as u64)));
     }
+    pending_watch.offset += transaction.get_watches().as_bytes().len() - start_bytes;
+    transaction.watch_state.pending_watch = pending_watch;
 }
 
 impl PendingWatch {
@@ -94,28 +70,6 @@ impl PendingWatch {
 }
 
 impl Server {
-    /// Appends a command to the transaction of the connection `id`, which is after MULTI.
-    pub(crate) fn queue_command(
-        &mut self,
-        host: &mut dyn Host,
-        id: ConnectionId,
-        command: Command<'_>,
-        frame: &[u8],
-    ) -> CommandResult {
-        if !command.spec.is_executable() {
-            return Err("ERR Command not allowed inside a transaction".into());
-        }
-        let transaction = self.get_transaction(id);
-        let frames = transaction.frames.as_mut().expect("the connection is after MULTI");
-        if !transaction.is_aborted {
-            check_limit("transaction", frames.len() + frame.len(), MAX_REQUEST_BYTES)?;
-            frames.extend_from_slice(frame);
-        }
-        self.send_reply(host, Origin::new_ordered(id), Version::NONE, b"+QUEUED\r\n");
-        self.now = host.read_clock();
-        Ok(())
-    }
-
     /// Handles the reply to the request of a WATCH: the `versions` of its keys, or else the error in `reply_bytes`.
     pub(crate) fn continue_watch(
         &mut self,
@@ -125,8 +79,8 @@ impl Server {
         reply_bytes: &[u8],
     ) {
         let transaction = self.get_transaction(origin.connection);
-        transaction.add_watches(versions.unwrap_or_default());
-        let pending_watch = &mut transaction.pending_watch;
+        add_watches(transaction, versions.unwrap_or_default());
+        let pending_watch = &mut transaction.watch_state.pending_watch;
         if versions.is_some() && pending_watch.offset < pending_watch.keys.len() {
             pending_watch.must_yield = true;
             let origin = self.store_task(origin, TaskKind::Watch);
@@ -134,7 +88,7 @@ impl Server {
         }
         let added_bytes = std::mem::take(pending_watch).offset;
         if versions.is_none() {
-            transaction.watches.truncate(transaction.watches.len() - added_bytes);
+            transaction.remove_watches(added_bytes);
         }
         self.send_reply(host, origin, Version::NONE, versions.map_or(reply_bytes, |_| b"+OK\r\n"));
     }
@@ -142,7 +96,7 @@ impl Server {
     /// Submits the request for the next keys of the WATCH whose task is `origin`.
     fn read_watch_versions(&mut self, host: &mut dyn Host, origin: Origin) {
         let (pending_watch, mut frames) =
-            (&self.get_transaction(origin.connection).pending_watch, Vec::new());
+            (&self.get_transaction(origin.connection).watch_state.pending_watch, Vec::new());
         let slot = pending_watch.get_next_keys().next().map(|(key, _)| compute_slot(key));
         encode_version_reads(&mut frames, pending_watch.get_next_keys().map(|(key, _)| key));
         let submit = |commands: &[Command<'_>]| {
@@ -157,7 +111,7 @@ impl Server {
     /// Executes the validated commands in `frames`, which have no keys, as a transaction.
     pub(crate) fn submit_keyless_transaction(&mut self, host: &mut dyn Host, origin: Origin, frames: &[u8]) {
         let protocol =
-            self.clients.get_connection(origin.connection).expect("a task has a connection").protocol;
+            self.clients.get_connection(origin.connection).expect("a task has a connection").session.protocol;
         let submit = |commands: &[Command<'_>]| {
             let submission = Submission::new(origin, Operation::Transaction(Version::MAX), frames, commands);
             self.submit_commands(host, None, Submission { protocol, ..submission })
@@ -177,10 +131,11 @@ impl Server {
             return WatchRole::None;
         }
         let connection = self.clients.get_connection(origin.connection);
-        match connection.and_then(|connection| connection.transaction.as_ref()) {
+        match connection.and_then(|connection| connection.session.transaction.as_ref()) {
             _ if !submission.watches.is_empty() => WatchRole::Exec(submission.protocol),
             Some(transaction)
-                if !transaction.watches.is_empty() && transaction.guarded_partition == Some(partition) =>
+                if transaction.has_watches()
+                    && transaction.watch_state.guarded_partition == Some(partition) =>
             {
                 WatchRole::Command
             }
@@ -208,13 +163,17 @@ impl Server {
         }
         let token = self.replicator.begin_transaction(partition).filter(|_| self.now >= listed_at);
         let transaction = self.get_transaction(origin.connection);
-        if std::mem::take(&mut transaction.pending_watch.must_yield) {
+        if std::mem::take(&mut transaction.watch_state.pending_watch.must_yield) {
             return Break(Some(self.lost_watches.yield_turn()));
         }
-        if transaction.watches.is_empty() {
-            transaction.token = token;
+        if !transaction.has_watches() {
+            transaction.watch_state.token = token;
         }
-        if transaction.token.is_some() { Continue(()) } else { Break(Some(Wait::Route(partition))) }
+        if transaction.watch_state.token.is_some() {
+            Continue(())
+        } else {
+            Break(Some(Wait::Route(partition)))
+        }
     }
 
     /// Refuses a request that has had no effect, if it has a [`WatchRole`]. Returns whether it has. `reason` completes
@@ -235,8 +194,10 @@ impl Server {
             WatchRole::Command => {
                 // The next command gets the redirect, so a connection whose watches never end still follows the primary.
                 let connection = self.clients.modify_connection(origin.connection);
-                if let Some(transaction) = connection.and_then(|connection| connection.transaction.as_mut()) {
-                    transaction.guarded_partition = None;
+                if let Some(transaction) =
+                    connection.and_then(|connection| connection.session.transaction.as_mut())
+                {
+                    transaction.watch_state.guarded_partition = None;
                 }
                 let message = format!(
                     "TIMEDOUT partition {partition} {reason}; the request was not applied. Repeat the transaction from WATCH"
@@ -248,48 +209,22 @@ impl Server {
         true
     }
 
-    /// Makes the next EXEC of the connection `id` fail, and frees the queued commands.
-    pub(crate) fn abort_transaction(&mut self, id: ConnectionId) {
-        *self.get_transaction(id) =
-            Transaction { frames: Some(Vec::new()), is_aborted: true, ..Transaction::default() };
-    }
-
     fn get_transaction(&mut self, id: ConnectionId) -> &mut Transaction {
         self.clients
             .modify_connection(id)
             .expect("the caller is connected")
+            .session
             .transaction
             .get_or_insert_default()
     }
 }
 
-pub(crate) fn run_multi(server: &mut Server, call: &mut Invocation<'_>) -> CommandResult {
-    server.get_transaction(call.connection).frames = Some(Vec::new());
-    call.writer.write_ok();
-    Ok(())
-}
-
-pub(crate) fn run_discard(server: &mut Server, call: &mut Invocation<'_>) -> CommandResult {
-    if !call.caller.is_queuing {
-        return Err("ERR DISCARD without MULTI".into());
-    }
-    run_unwatch(server, call)
-}
-
-pub(crate) fn run_unwatch(server: &mut Server, call: &mut Invocation<'_>) -> CommandResult {
-    server.get_caller(call).transaction = None;
-    call.writer.write_ok();
-    Ok(())
-}
-
-pub(crate) fn run_exec(server: &mut Server, call: &mut Invocation<'_>) -> CommandResult {
-    let transaction = server.get_caller(call).transaction.take_if(|transaction| transaction.is_queuing());
-    let transaction = *transaction.ok_or("ERR EXEC without MULTI")?;
-    if transaction.is_aborted {
-        return Err("EXECABORT Transaction discarded because of previous errors.".into());
-    }
-    let frames = transaction.frames.as_deref().unwrap_or_default();
-    let watches = Watches::from_valid_bytes(&transaction.watches);
+pub(crate) fn run_exec(
+    server: &mut Server,
+    call: &mut Invocation<'_>,
+    transaction: &Transaction,
+) -> CommandResult {
+    let (frames, watches) = (transaction.get_frames(), transaction.get_watches());
     visit_commands(frames, |commands| {
         let slot = server.validate_commands(call.caller.identity, watches, commands)?;
         if slot.is_none() {
@@ -303,25 +238,19 @@ pub(crate) fn run_exec(server: &mut Server, call: &mut Invocation<'_>) -> Comman
     })?
 }
 
-pub(crate) fn run_watch(server: &mut Server, call: &mut Invocation<'_>) -> CommandResult {
-    let keys = &call.arguments[1..];
+pub(crate) fn run_watch(server: &mut Server, call: &mut Invocation<'_>, keys: &[&[u8]]) -> CommandResult {
     let partition = get_partition(compute_slot(keys[0]), server.get_partition_count()?);
     let commit_version =
         server.replicator.inspect_replica(partition).map_or(Version::NONE, |status| status.commit_version);
     let connection = server.get_caller(call);
-    let transaction = connection.transaction.get_or_insert_default();
-    if transaction.watches.is_empty() {
+    let transaction = connection.session.transaction.get_or_insert_default();
+    if !transaction.has_watches() {
         connection.watch_count += 1;
-        transaction.charged_bytes = 0;
         transaction.partition_version = Some(commit_version);
-        transaction.guarded_partition = Some(partition);
+        transaction.watch_state.guarded_partition = Some(partition);
     }
-    let charged_bytes =
-        transaction.charged_bytes + keys.iter().map(|key| WATCH_OVERHEAD_BYTES + key.len()).sum::<usize>();
-    check_limit("watch list", charged_bytes, MAX_REQUEST_BYTES)?;
-    transaction.charged_bytes = charged_bytes;
-    keys.iter()
-        .for_each(|key| Watches::append_watch(&mut transaction.pending_watch.keys, key, Version::NONE));
+    let pending_keys = &mut transaction.watch_state.pending_watch.keys;
+    keys.iter().for_each(|key| Watches::append_watch(pending_keys, key, Version::NONE));
     let origin = server.begin_task(call.connection, TaskKind::Watch);
     server.read_watch_versions(call.host, origin);
     Ok(())

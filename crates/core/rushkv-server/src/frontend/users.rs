@@ -15,9 +15,6 @@ use subtle::ConstantTimeEq;
 use crate::Server;
 use crate::frontend::connection::Identity;
 
-/// The user that `AUTH password` authenticates.
-pub const DEFAULT_USER_NAME: &str = "default";
-
 /// The length of a password salt.
 pub const SALT_BYTES: usize = 16;
 

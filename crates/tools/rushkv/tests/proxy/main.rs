@@ -4,6 +4,7 @@ mod blocking;
 #[path = "../common/mod.rs"]
 mod common;
 mod doubtful_time;
+mod equivalence;
 mod flush;
 mod lost_watches;
 mod mock_server;
@@ -100,8 +101,8 @@ fn transactions_are_atomic_or_refused() {
     client.assert_replies(&[
         ("MULTI", "OK"),
         ("SET a 1", "QUEUED"),
-        ("SET b 1", "-CROSSSLOT"),
-        ("EXEC", "-EXECABORT"),
+        ("SET b 1", "QUEUED"),
+        ("EXEC", "-CROSSSLOT"),
         ("MGET a b {u}:n", "[nil nil 3]"),
         ("EXEC", "-ERR EXEC without MULTI"),
         ("MULTI", "OK"),
@@ -117,7 +118,8 @@ fn transactions_are_atomic_or_refused() {
         ("EXEC", "[OK 1 [2 1]]"),
         ("WATCH a", "OK"),
         ("MULTI", "OK"),
-        ("SET b 3", "-CROSSSLOT"),
+        ("SET b 3", "QUEUED"),
+        ("EXEC", "-CROSSSLOT"),
     ]);
 }
 

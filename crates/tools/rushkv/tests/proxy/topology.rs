@@ -16,7 +16,7 @@ fn proxy_lists_itself_as_the_only_shard() {
         client.assert_replies(&[
             ("CLUSTER SLOTS", &slots_reply),
             ("CLUSTER KEYSLOT {foo}:bar", "12182"),
-            ("CLUSTER KEYSLOT", "-ERR syntax error"),
+            ("CLUSTER KEYSLOT", "-ERR wrong number of arguments"),
             ("CLUSTER FAILOVER", "-ERR unknown subcommand"),
             ("READONLY", "OK"),
             ("READWRITE", "OK"),

@@ -6,14 +6,15 @@
 
 use rushkv_commands::{Command, SessionAction, SessionAnnotation};
 use rushkv_resp::encode_request;
+use rushkv_session::{CommandResult, parse_integer_argument};
 use rushkv_types::driver::Host;
 use rushkv_types::{Duration, PartitionId, Version};
 
 use super::table::Session;
-use crate::Server;
 use crate::executor::execution::Submission;
 use crate::executor::request::{Operation, Origin, Request, visit_commands};
 use crate::executor::waiting::Wait;
+use crate::{Server, UserRole};
 
 impl Server {
     /// Sends `origin` 1 if the session with `session_id`, whose connection has `age`, may have lost a watch of `user` in `partition`
@@ -33,6 +34,24 @@ impl Server {
             self.submit_operation(host, partition, submission)
         };
         visit_commands(&frames, submit).expect("the commands were just encoded");
+    }
+
+    /// The same for a session of the proxy, which has the user of the native connection of `origin`.
+    pub(crate) fn submit_proxy_watch_check(
+        &mut self,
+        host: &mut dyn Host,
+        origin: Origin,
+        partition: PartitionId,
+        session_id: &[u8],
+        age_us: &[u8],
+    ) -> CommandResult {
+        let identity = self.get_identity(origin.connection);
+        self.check_role(identity, UserRole::ReadOnly, "rkv.partition")?;
+        let session_id = parse_integer_argument(session_id)? as u64;
+        let age = Duration::from_micros(parse_integer_argument(age_us)? as u64);
+        let user = self.get_user_name(identity).to_owned();
+        self.submit_watch_check(host, origin, partition, (&user, session_id, age));
+        Ok(())
     }
 
     /// Makes one attempt of a request of [`Self::submit_watch_check`] in a served partition.

@@ -91,11 +91,8 @@ enum WatchEnd {
 /// Returns how the watch `number` of a RESP `connection` has ended, if it has.
 fn find_watch_end(connection: Option<&Connection>, number: u64) -> Option<WatchEnd> {
     let Some(connection) = connection else { return Some(WatchEnd::Lost) };
-    let transaction = connection.transaction.as_ref();
-    let (has_watches, is_closing) = (
-        transaction.is_some_and(|transaction| transaction.has_watches()),
-        connection.barrier == Barrier::Closing,
-    );
+    let (has_watches, is_closing) =
+        (connection.session.has_watches(), connection.barrier == Barrier::Closing);
     if connection.watch_count > number || (is_closing && !has_watches && !connection.is_reset) {
         return Some(WatchEnd::Finished);
     }

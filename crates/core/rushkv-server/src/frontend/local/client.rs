@@ -3,32 +3,15 @@
 use std::fmt::Write;
 
 use rushkv_commands::SYNTAX_ERROR;
-use rushkv_resp::limits::MAX_CLIENT_NAME_BYTES;
-use rushkv_resp::{Protocol, ReplyWriter, native, parse_integer};
+use rushkv_resp::native;
+use rushkv_session::{Login, format_argument};
 use rushkv_types::driver::ConnectionId;
 
-use super::information::REDIS_VERSION;
-use super::{CommandResult, Invocation, format_argument, parse_integer_argument};
+use super::information::describe_endpoint;
+use super::{CommandResult, Invocation, parse_integer_argument};
 use crate::frontend::connection::{Barrier, Connection, Identity};
 use crate::frontend::users::authenticate_user;
-use crate::{DEFAULT_USER_NAME, Server, UserRole};
-
-pub(super) fn run_quit(server: &mut Server, call: &mut Invocation<'_>) -> CommandResult {
-    let connection = server.get_caller(call);
-    (connection.transaction, connection.barrier) = (None, Barrier::Closing);
-    call.writer.write_ok();
-    Ok(())
-}
-
-pub(super) fn run_reset(server: &mut Server, call: &mut Invocation<'_>) -> CommandResult {
-    let connection = server.get_caller(call);
-    (connection.transaction, connection.protocol) = (None, Protocol::Resp2);
-    connection.description.name.clear();
-    connection.is_read_only = false;
-    server.clients.set_identity(call.connection, server.get_initial_identity(), server.now);
-    call.writer.write_simple("RESET");
-    Ok(())
-}
+use crate::{Server, UserRole};
 
 /// Replies with the cluster id. If an argument names another one, no later command of the connection is executed.
 pub(super) fn run_cluster_check(server: &mut Server, call: &mut Invocation<'_>) -> CommandResult {
@@ -59,14 +42,18 @@ pub(super) fn run_native_handshake(server: &mut Server, call: &mut Invocation<'_
     Ok(())
 }
 
-pub(super) fn run_auth(server: &mut Server, call: &mut Invocation<'_>) -> CommandResult {
-    match *call.arguments {
-        [_, password] => authenticate_caller(server, call, DEFAULT_USER_NAME.as_bytes(), password)?,
-        [_, name, password] => authenticate_caller(server, call, name, password)?,
-        _ => return Err(SYNTAX_ERROR.into()),
+pub(super) fn run_login(server: &mut Server, call: &mut Invocation<'_>, login: Login<'_>) -> CommandResult {
+    if let Some((name, password)) = login.credentials {
+        authenticate_caller(server, call, name, password)?;
     }
-    call.writer.write_ok();
-    Ok(())
+    let connection = server.clients.modify_connection(call.connection).expect("the caller is connected");
+    let is_authenticated = connection.identity != Identity::Unauthenticated;
+    connection.session.complete_login(
+        login,
+        is_authenticated,
+        &describe_endpoint(&server.settings),
+        &mut call.writer,
+    )
 }
 
 fn authenticate_caller(
@@ -88,142 +75,33 @@ fn authenticate_caller(
     Ok(())
 }
 
-pub(super) fn run_hello(server: &mut Server, call: &mut Invocation<'_>) -> CommandResult {
-    let protocol = match call.arguments.get(1).map(|version| parse_integer(version)) {
-        None => call.writer.protocol,
-        Some(Some(2)) => Protocol::Resp2,
-        Some(Some(3)) => Protocol::Resp3,
-        Some(Some(_)) => return Err("NOPROTO unsupported protocol version".into()),
-        Some(None) => return Err("ERR Protocol version is not an integer or out of range".into()),
-    };
-    let (mut credentials, mut client_name) = (None, None);
-    let mut options = call.arguments.get(2..).unwrap_or_default();
-    while let [option, values @ ..] = options {
-        options = match values {
-            [name, password, rest @ ..] if option.eq_ignore_ascii_case(b"auth") => {
-                credentials = Some((name, password));
-                rest
-            }
-            [name, rest @ ..] if option.eq_ignore_ascii_case(b"setname") => {
-                client_name = Some(parse_name("Client names", name)?);
-                rest
-            }
-            _ => return Err(format!("ERR Syntax error in HELLO option '{}'", format_argument(option)).into()),
-        };
-    }
-    if let Some((name, password)) = credentials {
-        authenticate_caller(server, call, name, password)?;
-    }
-    let connection = server.get_caller(call);
-    if connection.identity == Identity::Unauthenticated {
-        return Err(
-            "NOAUTH HELLO must be called with the client already authenticated, otherwise the HELLO \
-                    <proto> AUTH <user> <pass> option can be used to authenticate the client and select the \
-                    RESP protocol version at the same time"
-                .into(),
-        );
-    }
-    if let Some(name) = client_name {
-        connection.description.name = name;
-    }
-    (connection.protocol, call.writer.protocol) = (protocol, protocol);
-    write_hello_reply(
-        &mut call.writer,
-        call.connection,
-        "cluster",
-        Some(&server.settings.replication.info.zone),
-    );
-    Ok(())
-}
-
-/// Writes the reply to `HELLO`. `mode` is `cluster` or `standalone`.
-pub fn write_hello_reply(
-    writer: &mut ReplyWriter<'_>,
-    connection: ConnectionId,
-    mode: &str,
-    zone: Option<&str>,
-) {
-    writer.write_map_header(7 + usize::from(zone.is_some()));
-    ["server", "rushkv", "version", REDIS_VERSION, "proto"].iter().for_each(|text| writer.write_bulk(text));
-    writer.write_unsigned(if writer.is_resp3() { 3 } else { 2 });
-    writer.write_bulk("id");
-    writer.write_unsigned(connection);
-    ["mode", mode, "role", "master", "modules"].iter().for_each(|text| writer.write_bulk(text));
-    writer.write_array_header(0);
-    zone.into_iter().flat_map(|zone| ["availability_zone", zone]).for_each(|text| writer.write_bulk(text));
-}
-
-fn parse_name(subject: &str, name: &[u8]) -> CommandResult<String> {
-    if !name.iter().all(u8::is_ascii_graphic) {
-        return Err(format!("ERR {subject} cannot contain spaces, newlines or special characters.").into());
-    }
-    if name.len() > MAX_CLIENT_NAME_BYTES {
-        return Err(format!(
-            "ERR name of {} bytes exceeds the limit of {MAX_CLIENT_NAME_BYTES} bytes",
-            name.len()
-        )
-        .into());
-    }
-    Ok(String::from_utf8_lossy(name).into_owned())
-}
-
+/// Runs `CLIENT LIST` or `CLIENT KILL`.
 pub(super) fn run_client(server: &mut Server, call: &mut Invocation<'_>) -> CommandResult {
-    let description = &mut server.get_caller(call).description;
-    match (&*call.get_subcommand(), &call.arguments[2..]) {
-        ("id", []) => call.writer.write_unsigned(call.connection),
-        ("getname", []) if description.name.is_empty() => call.writer.write_null(),
-        ("getname", []) => call.writer.write_bulk(&description.name),
-        ("setname", [name]) => {
-            description.name = parse_name("Client names", name)?;
-            call.writer.write_ok();
-        }
-        ("setinfo", [attribute, value]) => {
-            let attribute = format_argument(attribute);
-            let field = match &*attribute.to_ascii_lowercase() {
-                "lib-name" => &mut description.library_name,
-                "lib-ver" => &mut description.library_version,
-                _ => return Err(format!("ERR Unrecognized option '{attribute}'").into()),
-            };
-            *field = parse_name(&attribute, value)?;
-            call.writer.write_ok();
-        }
-        ("info", []) => call.writer.write_verbatim(format_clients(server, |id| id == call.connection)),
-        ("list", []) => {
-            server.check_role(call.caller.identity, UserRole::Admin, "client|list")?;
-            call.writer.write_verbatim(format_clients(server, |_| true));
-        }
-        ("kill", filters @ [_, ..]) => kill_clients(server, call, filters)?,
-        _ => {
-            return Err(call
-                .create_subcommand_error(&["getname", "id", "info", "kill", "list", "setinfo", "setname"]));
-        }
+    if call.get_subcommand() == "kill" {
+        return kill_clients(server, call, &call.arguments[2..]);
     }
+    server.check_role(call.caller.identity, UserRole::Admin, "client|list")?;
+    call.writer.write_verbatim(format_clients(server, |_| true));
     Ok(())
 }
 
 /// Returns one line per selected connection, in id order.
-fn format_clients(server: &Server, is_selected: impl Fn(ConnectionId) -> bool) -> String {
+pub(super) fn format_clients(server: &Server, is_selected: impl Fn(ConnectionId) -> bool) -> String {
     let mut connections: Vec<_> =
         server.clients.iter_connections().filter(|(id, _)| is_selected(*id)).collect();
     connections.sort_by_key(|(id, _)| *id);
     let mut text = String::new();
-    for (id, connection @ Connection { description, .. }) in connections {
+    for (_, connection @ Connection { description, session, .. }) in connections {
+        let (user_name, age) =
+            (server.get_user_name(connection.identity), server.now - description.connected_at);
         let _ = writeln!(
             text,
-            "id={id} addr={} name={} age={} idle={} flags={} db=0 qbuf={} omem={} tot-mem={} user={} resp={} \
-             lib-name={} lib-ver={} native={} parked={}",
-            description.address,
-            description.name,
-            (server.now - description.connected_at).as_secs(),
+            "{} idle={} qbuf={} omem={} tot-mem={} native={} parked={}",
+            session.format_client(&description.address, user_name, age.as_secs()),
             (server.now - description.last_input_at).as_secs(),
-            if connection.is_read_only { 'r' } else { 'N' },
             connection.input.len(),
             connection.get_reply_bytes(),
             connection.get_memory_bytes(),
-            server.get_user_name(connection.identity),
-            if connection.protocol == Protocol::Resp3 { 3 } else { 2 },
-            description.library_name,
-            description.library_version,
             u8::from(connection.is_native),
             connection.parked_count,
         );

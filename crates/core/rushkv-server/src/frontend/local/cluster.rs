@@ -3,56 +3,54 @@
 use rushkv_replication::Verification;
 use rushkv_resp::limits::check_limit;
 use rushkv_resp::{Protocol, ReplyWriter};
+use rushkv_session::{ClusterCommand, Session};
 use rushkv_types::driver::Host;
-use rushkv_types::{PartitionId, StoreId, Version, compute_slot};
+use rushkv_types::{PartitionId, StoreId, Version};
 
-use super::{CommandResult, Invocation, parse_integer_argument};
+use super::{CommandResult, Invocation};
 use crate::Server;
 use crate::compat::stock_redirects::matches_library;
 use crate::executor::execution::Submission;
 use crate::executor::request::{Operation, Origin};
 use crate::frontend::connection::Barrier;
 use crate::frontend::topology::{TopologyReply, format_node_id};
+use crate::frontend::transaction::WatchState;
 use rushkv_types::control::MAX_MANAGER_COUNT;
 
 /// The largest request that RKV.ADMIN forwards to the managers.
 const MAX_ADMIN_REQUEST_BYTES: usize = 1 << 20;
 
-pub(super) fn run_cluster(server: &mut Server, call: &mut Invocation<'_>) -> CommandResult {
+pub(super) fn run_cluster(
+    server: &mut Server,
+    call: &mut Invocation<'_>,
+    command: ClusterCommand,
+) -> CommandResult {
     let own_store = server.replicator.get_member().store;
-    let subcommand = call.get_subcommand();
-    if matches!(&*subcommand, "slots" | "shards" | "nodes") {
+    if matches!(command, ClusterCommand::Slots | ClusterCommand::Shards | ClusterCommand::Nodes) {
         // After an error, a library asks another server. `NODES` is also for operators, who need it during an outage.
         server.get_partition_count()?;
-        if &*subcommand != "nodes" && server.detect_isolation() {
+        if command != ClusterCommand::Nodes && server.detect_isolation() {
             return Err("CLUSTERDOWN this server reaches neither a manager nor its backups, so its slot map may be outdated".into());
         }
-        if &*subcommand == "nodes" {
+        if command == ClusterCommand::Nodes {
             server.get_caller(call).listed_assignment = Some(server.compute_assignment());
         }
     }
-    let information_kind = choose_information_reply(server);
-    let slots_kind = choose_slots_reply(server, call);
-    let mut write_topology = |call: &mut Invocation<'_>, kind| {
-        let reply =
-            server.topology.encode_reply(call.writer.protocol, kind, server.replicator.get_map(), own_store);
-        match !call.caller.has_unanswered_requests && server.topology.admit_shared_reply(&reply) {
-            true => server.get_caller(call).output.share_reply(reply),
-            false => call.writer.write_raw(&reply),
+    let kind = match command {
+        ClusterCommand::Slots => choose_slots_reply(server, call),
+        ClusterCommand::Shards => TopologyReply::Shards,
+        ClusterCommand::Nodes => TopologyReply::Nodes,
+        ClusterCommand::Info => choose_information_reply(server),
+        ClusterCommand::MyId => {
+            call.writer.write_bulk(format_node_id(own_store));
+            return Ok(());
         }
     };
-    match (&*call.get_subcommand(), &call.arguments[2..]) {
-        ("slots", []) => write_topology(call, slots_kind),
-        ("shards", []) => write_topology(call, TopologyReply::Shards),
-        ("nodes", []) => write_topology(call, TopologyReply::Nodes),
-        ("info", []) => write_topology(call, information_kind),
-        ("myid", []) => call.writer.write_bulk(format_node_id(own_store)),
-        ("keyslot", [key]) => call.writer.write_unsigned(compute_slot(key).into()),
-        _ => {
-            return Err(
-                call.create_subcommand_error(&["info", "keyslot", "myid", "nodes", "shards", "slots"])
-            );
-        }
+    let reply =
+        server.topology.encode_reply(call.writer.protocol, kind, server.replicator.get_map(), own_store);
+    match !call.caller.has_unanswered_requests && server.topology.admit_shared_reply(&reply) {
+        true => server.get_caller(call).output.share_reply(reply),
+        false => call.writer.write_raw(&reply),
     }
     Ok(())
 }
@@ -64,7 +62,7 @@ pub(super) fn run_cluster(server: &mut Server, call: &mut Invocation<'_>) -> Com
 /// redis-py and GLIDE choose a member for each command of a pipeline, and no server can order the commands of different connections.
 /// So they get replicas only if their library name declares that the application needs no order.
 fn choose_slots_reply(server: &mut Server, call: &Invocation<'_>) -> TopologyReply {
-    let library_name = &server.get_caller(call).description.library_name;
+    let library_name = &server.get_caller(call).session.library_name;
     if needs_primary_reads(library_name) {
         return TopologyReply::SlotsWithoutReplicas;
     }
@@ -89,45 +87,10 @@ fn choose_information_reply(server: &Server) -> TopologyReply {
     if has_failed { TopologyReply::FailedInfo } else { TopologyReply::Info }
 }
 
-/// Runs READONLY and READWRITE, and accepts ASKING.
-///
 /// A library that gets no replicas still sends READONLY to the primaries. That has no effect, because a former primary would answer
 /// the reads of a pipeline and redirect its writes.
-pub(super) fn run_routing_hint(server: &mut Server, call: &mut Invocation<'_>) -> CommandResult {
-    if !call.arguments[0].eq_ignore_ascii_case(b"asking") {
-        let caller = server.get_caller(call);
-        caller.is_read_only = call.arguments[0].eq_ignore_ascii_case(b"readonly")
-            && !needs_primary_reads(&caller.description.library_name);
-    }
-    call.writer.write_ok();
-    Ok(())
-}
-
-/// Runs after the replies of all earlier writes, each of which is then synced on every member.
-pub(super) fn run_wait(server: &mut Server, call: &mut Invocation<'_>) -> CommandResult {
-    call.writer.write_unsigned(count_guaranteed_backups(server, call.arguments)?);
-    Ok(())
-}
-
-pub(super) fn run_waitaof(server: &mut Server, call: &mut Invocation<'_>) -> CommandResult {
-    let backup_count = count_guaranteed_backups(server, call.arguments)?;
-    call.writer.write_array_header(2);
-    call.writer.write_unsigned(1);
-    call.writer.write_unsigned(backup_count);
-    Ok(())
-}
-
-/// Validates the arguments of WAIT or WAITAOF, and returns the fewest backups of any partition led here.
-fn count_guaranteed_backups(server: &Server, arguments: &[&[u8]]) -> CommandResult<u64> {
-    let values = arguments[1..].iter().map(|argument| parse_integer_argument(argument));
-    if values.collect::<CommandResult<Vec<_>>>()?.last().is_some_and(|&timeout| timeout < 0) {
-        return Err("ERR timeout is negative".into());
-    }
-    let map = server.replicator.get_map();
-    let backup_counts = server
-        .iter_led_partitions(PartitionId::FIRST)
-        .map(|partition| map.partitions[partition].backups.len());
-    Ok(backup_counts.min().unwrap_or(0) as u64)
+pub(super) fn restrict_backup_reads(session: &mut Session<WatchState>) {
+    session.is_read_only &= !needs_primary_reads(&session.library_name);
 }
 
 pub(super) fn run_admin(server: &mut Server, call: &mut Invocation<'_>) -> CommandResult {
@@ -160,6 +123,12 @@ pub(super) fn run_partition_command(server: &mut Server, call: &mut Invocation<'
 }
 
 impl Server {
+    /// Returns the fewest backups of any partition. A connection's writes may have been forwarded to any of them.
+    pub(crate) fn count_guaranteed_backups(&self) -> u64 {
+        let configurations = self.replicator.get_map().partitions.iter();
+        configurations.map(|configuration| configuration.backups.len() as u64).min().unwrap_or(0)
+    }
+
     /// Answers the RKV.ADMIN command with `request_id`.
     pub(crate) fn finish_admin_request(
         &mut self,

@@ -1,0 +1,68 @@
+//! `CLIENT`.
+
+use rushkv_resp::ReplyWriter;
+use rushkv_resp::limits::MAX_CLIENT_NAME_BYTES;
+
+use crate::{Action, CommandResult, Session, create_subcommand_error, format_argument, get_subcommand};
+
+pub(crate) fn parse_name(subject: &str, name: &[u8]) -> CommandResult<String> {
+    if !name.iter().all(u8::is_ascii_graphic) {
+        return Err(format!("ERR {subject} cannot contain spaces, newlines or special characters.").into());
+    }
+    if name.len() > MAX_CLIENT_NAME_BYTES {
+        let byte_count = name.len();
+        return Err(format!(
+            "ERR name of {byte_count} bytes exceeds the limit of {MAX_CLIENT_NAME_BYTES} bytes"
+        )
+        .into());
+    }
+    Ok(String::from_utf8_lossy(name).into_owned())
+}
+
+impl<WatchState> Session<WatchState> {
+    pub(crate) fn handle_client_command<'a>(
+        &mut self,
+        arguments: &[&[u8]],
+        writer: &mut ReplyWriter<'_>,
+    ) -> CommandResult<Action<'a, WatchState>> {
+        match (&*get_subcommand(arguments), &arguments[2..]) {
+            ("id", []) => writer.write_unsigned(self.id),
+            ("getname", []) if self.name.is_empty() => writer.write_null(),
+            ("getname", []) => writer.write_bulk(&self.name),
+            ("setname", [name]) => {
+                self.name = parse_name("Client names", name)?;
+                writer.write_ok();
+            }
+            ("setinfo", [attribute, value]) => {
+                let attribute = format_argument(attribute);
+                let field = match &*attribute.to_ascii_lowercase() {
+                    "lib-name" => &mut self.library_name,
+                    "lib-ver" => &mut self.library_version,
+                    _ => return Err(format!("ERR Unrecognized option '{attribute}'").into()),
+                };
+                *field = parse_name(&attribute, value)?;
+                writer.write_ok();
+            }
+            ("info", []) => return Ok(Action::DescribeClient),
+            ("list", []) | ("kill", [_, ..]) => return Ok(Action::Delegate),
+            _ => {
+                let known_names = ["getname", "id", "info", "kill", "list", "setinfo", "setname"];
+                return Err(create_subcommand_error(arguments, &known_names));
+            }
+        }
+        Ok(Action::None)
+    }
+
+    /// Returns the start of this connection's line in `CLIENT INFO` and `CLIENT LIST`. The endpoint may append fields.
+    pub fn format_client(&self, address: &str, user_name: &str, age_seconds: u64) -> String {
+        format!(
+            "id={} addr={address} name={} age={age_seconds} flags={} db=0 user={user_name} resp={} lib-name={} lib-ver={}",
+            self.id,
+            self.name,
+            if self.is_read_only { 'r' } else { 'N' },
+            self.get_protocol_version(),
+            self.library_name,
+            self.library_version,
+        )
+    }
+}
