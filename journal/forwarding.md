@@ -65,3 +65,16 @@ A held request at first got `TIMEDOUT` instead of `TRYAGAIN`, because a write wa
   primary. Likewise, a new primary must eventually stop refusing. Either moment can fall into such a pause.
 
 Blocking commands could be forwarded, but are not, because the return of their items needs the client's connection.
+
+## An uncertain write that the network delays
+
+**Problem.** The forwarder reported `UNCERTAIN`, the client went on at the primary, and then the write arrived there. The barrier waited at most 1 s for a silent forwarder.
+
+| Option | Outcome |
+|---|---|
+| A deadline in the write, before the time of the report | Rejected. It fails if the clocks of the primary stop |
+| The barrier waits without a timeout | Rejected. A dead forwarder would block the slot, and the primary may not know that a write is on its way |
+| Execute the write only if its slot was unused since a frame that it echoes | Rejected. It needs no further round trip, but a time per slot on the path of every request, and a hold anyway, or a busy slot starves it |
+| A challenge per write, with a hold of its slot | Chosen. It uses no clock, and costs one round trip per 32 writes |
+
+The forwarder's own hold of uncertain slots, with its exception for a stopping server, was then unnecessary and is deleted.

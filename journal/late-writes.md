@@ -47,3 +47,11 @@ read after them.
 A half-close and a close are the same FIN. The server used to drop everything at the FIN. It now finishes the requests, except those that a closed
 client must not cause: late writes, pops of blocked commands, and admin requests. A client that has applied backpressure is known to read, since a closed
 socket answers output with a reset. Its writes may be late without being refused.
+
+## A stop of both clocks
+
+A hypervisor can stop both clocks of a server or the proxy. An abandoned write then looks like that of a client that sends and closes. The order rule alone still applied it,
+which 0.3.0 had refused, so a write with an ended input again waits for the clocks of the backups and the manager. The two rules interfere: any write of a busy key supersedes one that waits for
+a round trip. So later writes of the slot wait behind it. The proxy compares one `TIME` with its client's estimate from before the pause, and pays one `poll` call per read for that.
+
+Refusing every write with an ended input needs no clock, but silently drops the writes of all clients that send and close. If every clock stops, nothing else tells the two apart.

@@ -464,6 +464,7 @@ impl Server {
         self.clients.expire_reset_connections(self.now);
         self.superseded_writes.retain_connections(|id| self.clients.get_connection(id).is_some());
         self.advance_reply_timeouts();
+        self.wake_clock_checks();
         self.deleted_queues.expire_keys(self.now);
         self.expire_waiting_requests(host, self.now);
         self.expire_uncommitted_replies(host, self.now);
@@ -522,7 +523,10 @@ impl Node for Server {
                 Ok((FrameKind::Health, body)) => {
                     self.topology.record_health(body, self.replicator.get_cluster(), self.now)
                 }
-                _ => self.replicator.handle_frame(host, frame),
+                _ => {
+                    self.replicator.handle_frame(host, frame);
+                    self.wake_clock_checks()
+                }
             },
             Event::PeerUnreachable(address) => {
                 self.forget_forwarding_peer(host, address);

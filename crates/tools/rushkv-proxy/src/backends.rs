@@ -120,11 +120,15 @@ impl Backends {
         }
     }
 
+    /// Returns all current clients.
+    pub fn list_clients(&self) -> Vec<Client> {
+        let users = self.users.borrow();
+        users.values().map(|backend| &backend.client).chain(&self.default_client).cloned().collect()
+    }
+
     /// Returns the counters of all current clients.
     pub fn list_counters(&self) -> Vec<ClientCounters> {
-        let users = self.users.borrow();
-        let clients = users.values().map(|backend| &backend.client).chain(&self.default_client);
-        clients.map(Client::get_counters).collect()
+        self.list_clients().iter().map(Client::get_counters).collect()
     }
 
     fn find_client(&self, user: &str, password: &str) -> Option<(Client, Instant)> {

@@ -20,7 +20,7 @@ use tokio::time::{Sleep, sleep, timeout};
 use super::blocking::{BlockingPhase, InputState};
 use super::budget::{MemoryAccount, Pressure, Usage};
 use super::input_monitor::InputMonitor;
-use super::pauses::detect_recent_pause;
+use super::pauses::{detect_recent_pause, detect_recent_stop};
 use super::session::{Dispatch, Session};
 use super::socket::{CHUNK_BYTES, Socket};
 use super::stop_signal::{StopListener, StopSignal};
@@ -120,6 +120,8 @@ struct Connection<Stream> {
     has_input_grant: bool,
     /// Whether the last attempt to read filled its buffer, so that the socket probably holds more requests.
     has_unread_input: bool,
+    /// Whether the clock of a server has been read since the end of the input.
+    has_compared_clocks: bool,
     authentication_timer: AuthenticationTimer,
     resend_risk: ResendRisk,
     /// The time since which the client has waited for its next reply.
@@ -146,6 +148,7 @@ pub async fn serve_connection(
         account,
         has_input_grant: false,
         has_unread_input: false,
+        has_compared_clocks: false,
         authentication_timer: AuthenticationTimer::default(),
         resend_risk: ResendRisk::default(),
         waiting_since: read_clock(),
@@ -179,7 +182,7 @@ impl<Stream: AsyncRead + AsyncWrite + Unpin> Connection<Stream> {
             self.session.requests.collect_replies(&mut self.socket.output);
             let is_waiting = !self.session.requests.is_empty() && self.socket.output.get_byte_count() == 0;
             self.release_failed_slots()?;
-            self.refuse_abandoned_writes()?;
+            self.refuse_abandoned_writes().await;
             self.is_stopping = self.stop_listener.is_stopping();
             let stop =
                 if self.must_withhold_replies() { Stop::NeedsInput } else { self.execute_input(limits) };
@@ -275,14 +278,20 @@ impl<Stream: AsyncRead + AsyncWrite + Unpin> Connection<Stream> {
     }
 
     /// Refuses the writes of a client that has ended its input during a pause. It may have sent them again since.
-    fn refuse_abandoned_writes(&mut self) -> io::Result<()> {
-        if !self.socket.input.get_bytes().is_empty()
-            && detect_recent_pause()
-            && self.socket.tcp_state.has_input_ended()?
+    async fn refuse_abandoned_writes(&mut self) {
+        // A reset also ends the input.
+        if self.socket.input.get_bytes().is_empty()
+            || !self.socket.tcp_state.has_input_ended().unwrap_or(true)
+        {
+            return;
+        }
+        let needs_comparison = !std::mem::replace(&mut self.has_compared_clocks, true);
+        // Boxing the rare path keeps the future of an idle connection small.
+        if detect_recent_pause()
+            || needs_comparison && Box::pin(detect_recent_stop(&self.session.backends)).await
         {
             self.session.refuse_remaining_writes();
         }
-        Ok(())
     }
 
     /// Gives the next calls the rest of the reply timeout, if they may share a pipeline with a write. `is_waiting` states that

@@ -3,6 +3,13 @@
 use std::cell::Cell;
 use std::time::{Duration, Instant};
 
+use rushkv_client::Request;
+use rushkv_resp::{Reply, parse_integer};
+use rushkv_types::WallTime;
+
+use super::backends::Backends;
+use super::fetch_reply;
+
 /// The shortest pause that makes writes late, and how long input counts as late after it. Equals the servers' default
 /// `--late-write-timeout`.
 const LATE_WRITE_TIMEOUT: Duration = Duration::from_millis(700);
@@ -32,4 +39,28 @@ pub fn detect_recent_pause() -> bool {
         LAST_PAUSE_ENDED_AT.set(Some(now));
     }
     LAST_PAUSE_ENDED_AT.get().is_some_and(|ended_at| now - ended_at < LATE_WRITE_TIMEOUT)
+}
+
+/// Returns whether the clock of a server shows a recent pause in which the local clocks stood still, or none answers.
+pub async fn detect_recent_stop(backends: &Backends) -> bool {
+    let started_at = Instant::now();
+    let estimates = backends.list_clients().into_iter();
+    let estimates =
+        estimates.filter_map(|client| Some((client.estimate_time_before_jump(LATE_WRITE_TIMEOUT)?, client)));
+    let Some((expected_time, client)) = estimates.min_by_key(|&(time, _)| time) else { return false };
+    let request = Request {
+        commands: b"*1\r\n$4\r\nTIME\r\n",
+        reply_timeout: Some(LATE_WRITE_TIMEOUT),
+        ..Request::default()
+    };
+    let Some(time) = fetch_reply(&client, request).await.ok().as_ref().and_then(parse_time) else {
+        return true;
+    };
+    Duration::from_millis(time.saturating_sub(expected_time)) >= started_at.elapsed() + LATE_WRITE_TIMEOUT
+}
+
+fn parse_time(reply: &Reply<'_>) -> Option<WallTime> {
+    let Reply::Array(elements) = reply else { return None };
+    let [Reply::Bulk(seconds), Reply::Bulk(microseconds)] = &elements[..] else { return None };
+    (parse_integer(seconds)?.checked_mul(1_000)? + parse_integer(microseconds)? / 1_000).try_into().ok()
 }

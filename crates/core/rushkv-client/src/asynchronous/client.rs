@@ -158,6 +158,11 @@ impl Client {
         self.driver.config.settings.reply_timeout
     }
 
+    /// See [`crate::ClientCore::estimate_time_before_jump`].
+    pub fn estimate_time_before_jump(&self, duration: Duration) -> Option<rushkv_types::WallTime> {
+        self.driver.lock_core().estimate_time_before_jump(self.driver.read_clock(), duration)
+    }
+
     /// Returns the counts of events.
     pub fn get_counters(&self) -> ClientCounters {
         self.driver.lock_core().get_counters()

@@ -69,7 +69,7 @@ impl Driver {
         output
     }
 
-    fn read_clock(&self) -> Instant {
+    pub fn read_clock(&self) -> Instant {
         Instant::ZERO + self.origin.elapsed()
     }
 

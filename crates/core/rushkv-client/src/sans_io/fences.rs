@@ -60,11 +60,6 @@ impl<Token> ClientCore<Token> {
             && (self.partitions.is_empty() || self.settings.fences.is_blocked(self.get_scope(slot, commands)))
     }
 
-    /// Returns whether an uncertain write of `slot` can still take effect.
-    pub fn has_uncertain_write(&self, slot: Slot) -> bool {
-        self.is_fenced(slot, &[])
-    }
-
     /// Delays the new calls that overlap one for `slot` with `commands`, until the guard is dropped.
     pub(super) fn block_slot(&self, slot: Slot, commands: &[u8]) -> FenceGuard {
         self.settings.fences.add_fence(self.get_scope(slot, commands))

@@ -3,7 +3,7 @@
 use rushkv_types::{Duration, Instant, WallTime};
 use smallvec::SmallVec;
 
-use super::ServerIndex;
+use super::{ClientCore, ServerIndex};
 
 /// The session slots of one partition that hold an unfinished write, as a bitmap.
 ///
@@ -29,6 +29,8 @@ impl SessionSlots {
 
 const MAX_SAMPLE_COUNT: usize = 5;
 const MAX_SAMPLE_AGE: Duration = Duration::from_secs(10);
+/// A smaller rise of the estimate is no jump.
+const MIN_JUMP_MS: i128 = 100;
 
 struct ClockSample {
     server: ServerIndex,
@@ -44,10 +46,13 @@ pub(super) struct ClusterClock {
     samples: Vec<ClockSample>,
     median_offset: i128,
     max_offset: i128,
+    /// The time of the latest jump ahead of `median_offset`, and its value before that.
+    latest_jump: Option<(Instant, i128)>,
 }
 
 impl ClusterClock {
     pub fn record_sample(&mut self, now: Instant, server: ServerIndex, wall_time: WallTime) {
+        let former_offset = (!self.samples.is_empty()).then_some(self.median_offset);
         self.samples.retain(|sample| sample.server != server && now - sample.received_at < MAX_SAMPLE_AGE);
         if self.samples.len() == MAX_SAMPLE_COUNT {
             self.samples.remove(0);
@@ -60,13 +65,35 @@ impl ClusterClock {
         // Ties go to the later clock: a late expiry only keeps a record longer, an early one refuses writes.
         self.median_offset = offsets[offsets.len() / 2];
         self.max_offset = offsets[offsets.len() - 1];
+        if let Some(offset) = former_offset.filter(|offset| self.median_offset - offset >= MIN_JUMP_MS) {
+            self.latest_jump = Some((now, offset));
+        }
+    }
+
+    /// Returns the wall time at `now` without a jump ahead in the last `duration`, or `None` before the first sample.
+    pub fn estimate_time_before_jump(&self, now: Instant, duration: Duration) -> Option<WallTime> {
+        let jump = self.latest_jump.filter(|&(jumped_at, _)| now - jumped_at < duration);
+        let offset = jump.map_or(self.median_offset, |(_, offset)| offset);
+        (!self.samples.is_empty()).then(|| add_offset(now, offset))
     }
 
     /// Returns the wall time at `instant` by the median clock, or by the latest one if `uses_latest_clock`.
     pub fn estimate_wall_time(&self, instant: Instant, uses_latest_clock: bool) -> WallTime {
         let offset = if uses_latest_clock { self.max_offset } else { self.median_offset };
-        (convert_to_milliseconds(instant) + offset).clamp(0, i64::MAX.into()) as WallTime
+        add_offset(instant, offset)
     }
+}
+
+impl<Token> ClientCore<Token> {
+    /// Returns the cluster's time at `now` by the servers' earlier reports, without a jump ahead in the last `duration`. If
+    /// the true time is much later, the clock of `now` has stopped.
+    pub fn estimate_time_before_jump(&self, now: Instant, duration: Duration) -> Option<WallTime> {
+        self.clock.estimate_time_before_jump(now, duration)
+    }
+}
+
+fn add_offset(instant: Instant, offset: i128) -> WallTime {
+    (convert_to_milliseconds(instant) + offset).clamp(0, i64::MAX.into()) as WallTime
 }
 
 fn convert_to_milliseconds(instant: Instant) -> i128 {
@@ -84,6 +111,16 @@ mod tests {
         slots.release_slot(130);
         slots.release_slot(7);
         assert_eq!([slots.acquire_slot(), slots.acquire_slot(), slots.acquire_slot()], [7, 130, 200]);
+    }
+
+    #[test]
+    fn recent_jump_can_be_excluded_from_the_estimate() {
+        let (mut clock, second) = (ClusterClock::default(), Duration::from_secs(1));
+        assert_eq!(clock.estimate_time_before_jump(Instant::ZERO, second), None);
+        [5_000, 9_000].into_iter().for_each(|wall_time| clock.record_sample(Instant::ZERO, 0, wall_time));
+        let estimates =
+            [second / 2, second].map(|age| clock.estimate_time_before_jump(Instant::ZERO + age, second));
+        assert_eq!(estimates, [Some(5_500), Some(10_000)]);
     }
 
     #[test]

@@ -4,13 +4,31 @@ use std::collections::BTreeMap;
 
 use rushkv_clock::{ClockSample, Doubt, SampleEffect, Voters};
 use rushkv_types::extension::Extensions;
-use rushkv_types::{Epoch, Instant, ManagerInstant, PartitionId, WallTime};
+use rushkv_types::{Duration, Epoch, Instant, ManagerInstant, PartitionId, WallTime};
 
 use crate::protocol::context::Context;
 use crate::protocol::messages::{Envelope, Message};
 use crate::{ClockStop, Notification, Replicator};
 
+/// The longest wait of a request for the clock of the manager.
+const MANAGER_CLOCK_TIMEOUT: Duration = Duration::from_millis(100);
+
 impl Replicator {
+    /// Returns whether the backups of a served partition and a working manager have answered a frame from after `time`, and
+    /// otherwise asks them. [`Notification::ClockStopped`] precedes a true result if their clocks show a stop.
+    pub fn compare_clocks(&mut self, partition: PartitionId, time: Instant) -> bool {
+        let context = &mut self.context;
+        let needs_manager = context.is_manager_responsive()
+            && context.clock.now - time < MANAGER_CLOCK_TIMEOUT
+            && !context.manager.wall_clock.get_sample().is_some_and(|sample| sample.is_requested_after(time));
+        if needs_manager {
+            context.manager.request_contact();
+        }
+        let (primary, state) =
+            self.replicas.find_primary(partition).expect("a served partition has a primary");
+        primary.require_round_trip(state, context, time) && !needs_manager
+    }
+
     /// Compares the wall clocks of the linked hosts. Servers and managers on one host share a clock, which votes once.
     pub(super) fn count_clock_votes(&mut self) {
         let Context { peers, clock, map, manager, settings, .. } = &mut self.context;

@@ -1,6 +1,7 @@
 //! The rules that keep stock Redis libraries correct across changes of primary, reconnects and timeouts.
 
 pub(crate) mod abandoned_pops;
+mod clock_checks;
 pub(crate) mod deleted_queues;
 pub(crate) mod forwarded_scans;
 pub(crate) mod input_ages;

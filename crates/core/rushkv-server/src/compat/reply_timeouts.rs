@@ -18,6 +18,7 @@ use crate::Server;
 use crate::compat::late_writes::MIN_FREEZE_DURATION;
 use crate::executor::execution::Submission;
 use crate::executor::request::{Operation, Origin, RequestHeader};
+use crate::forwarding::tunnel::is_tunnel;
 use crate::frontend::clients::Clients;
 use crate::frontend::local::CommandResult;
 
@@ -84,7 +85,8 @@ impl ReplyTimeouts {
     /// Returns whether the request of `header` must observe the uncommitted writes of its partition.
     #[inline]
     pub(crate) fn follows_uncertain_write(&self, header: &RequestHeader) -> bool {
-        self.uncertain_versions.contains_key(&header.partition) && header.origin.is_ordered()
+        self.uncertain_versions.contains_key(&header.partition)
+            && (header.origin.is_ordered() || is_tunnel(header.origin.connection))
     }
 }
 

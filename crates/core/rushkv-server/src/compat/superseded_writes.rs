@@ -40,6 +40,15 @@ impl SupersededWrites {
         self.end_times.insert(id, self.latest_end_at);
     }
 
+    #[inline]
+    pub(crate) fn has_ended_input(&self) -> bool {
+        !self.end_times.is_empty()
+    }
+
+    pub(crate) fn find_end_time(&self, id: ConnectionId) -> Option<Instant> {
+        self.end_times.get(&id).copied()
+    }
+
     /// Forgets the connections for which `has_requests` is false.
     pub(crate) fn retain_connections(&mut self, has_requests: impl Fn(ConnectionId) -> bool) {
         self.end_times.retain(|&id, _| has_requests(id));

@@ -245,11 +245,13 @@ impl Server {
             return wait;
         }
         match route {
+            Route::Serve if let Some(wait) = self.check_holds(host, request) => return Some(wait),
             Route::Serve if self.refuse_new_data(host, request) => return None,
             Route::Serve if !self.confirm_ttl_origin(request) => return Some(Wait::Route(*partition)),
 
             Route::Serve if let Break(wait) = self.admit_watch(host, header) => return wait,
             Route::Serve if is_write && self.refuse_abandoned_write(host, request) => return None,
+            Route::Serve if is_write && let Some(wait) = self.check_write_age(header) => return Some(wait),
 
             Route::Serve => {}
             Route::Hold => return Some(Wait::Route(*partition)),

@@ -64,6 +64,8 @@ pub(crate) enum Wait {
     Precedence(Slot),
     /// The result depends on which wall clock is correct.
     Clocks,
+    /// The write, or an earlier one of the slot, may be late by other clocks. See [`crate::compat::clock_checks`].
+    ClockCheck(Slot),
     /// Another connection has an open watch, or the request yields between two steps. See [`crate::compat::lost_watches`].
     Watches,
 }
@@ -72,7 +74,9 @@ impl Wait {
     /// Returns the reason that a refusal gives, as a predicate of "partition 7".
     pub(crate) fn describe_reason(self) -> &'static str {
         match self {
-            Self::Route(_) | Self::Confirmation(_) | Self::Forwarding(_) => "is reconfiguring",
+            Self::Route(_) | Self::Confirmation(_) | Self::Forwarding(_) | Self::ClockCheck(_) => {
+                "is reconfiguring"
+            }
             Self::WriteCapacity(_) => {
                 "is not accepting writes: it is overloaded, short of members or out of space"
             }
@@ -240,6 +244,19 @@ impl WaitingRequests {
         self.queues.range(Wait::LongQueue(PartitionId::FIRST)..).map_while(get_partition).collect()
     }
 
+    /// Retries the requests that wait for the clocks of other nodes.
+    #[inline]
+    pub(crate) fn wake_clock_checks(&mut self) {
+        let queues = self.queues.range(Wait::ClockCheck(0)..=Wait::ClockCheck(Slot::MAX));
+        queues.map(|(&wait, _)| wait).collect::<Vec<_>>().into_iter().for_each(|wait| self.wake_queue(wait));
+    }
+
+    /// Returns whether the first request that waits for `wait` has arrived before `time`.
+    pub(crate) fn has_earlier_arrival(&self, wait: Wait, time: Instant) -> bool {
+        let first = self.queues.get(&wait).and_then(|queue| queue.requests.front());
+        first.is_some_and(|request| request.header.received_at < time)
+    }
+
     /// Returns whether the first request that waits for `wait` has been held since `time` or earlier.
     pub(crate) fn has_held_request(&self, wait: Wait, time: Instant) -> bool {
         let first = self.queues.get(&wait).and_then(|queue| queue.requests.front());
@@ -383,12 +400,13 @@ impl WaitingRequests {
             }
             Wait::Keys => self.blocked.insert_request(request),
             // A request that has already waited in the store keeps its position among later arrivals.
-            Wait::WriteCapacity(_) | Wait::LearnerPacing(..) | Wait::LongQueue(_) => {
+            Wait::WriteCapacity(_) | Wait::LearnerPacing(..) | Wait::LongQueue(_) | Wait::ClockCheck(_) => {
                 let requests = &mut self.queues.entry(wait).or_default().requests;
                 let index = requests.partition_point(|other| match wait {
                     Wait::WriteCapacity(_) | Wait::LearnerPacing(..) => {
                         other.get_write_order() <= request.get_write_order()
                     }
+                    Wait::ClockCheck(_) => other.header.received_at <= request.header.received_at,
                     _ => other.held_since <= request.held_since,
                 });
                 requests.insert(index, request);
@@ -469,6 +487,7 @@ impl Server {
         };
         if connection.is_hold_queue_full(limits, request.frames.len()) && (is_held || waits_for_job()) {
             host.count_event("server_hold_queue_full");
+            self.end_hold(&request.header);
             return self.refuse_request(host, origin, partition, wait.describe_reason());
         }
         if parked.can_block() && !connection.is_native {
@@ -642,6 +661,7 @@ impl Server {
             connection.parked_bytes -= request.get_memory_bytes();
         }
         self.waiting.request_count -= 1;
+        self.end_hold(&request.header);
         let mut successor = None;
         self.waiting.update_sequence(origin, request.header.partition, |sequence| {
             successor = sequence.followers.pop_front();
@@ -704,6 +724,7 @@ impl Server {
                     | Wait::LearnerPacing(..)
                     | Wait::Precedence(_)
                     | Wait::Clocks
+                    | Wait::ClockCheck(_)
             );
             let has_reply_timeout = !matches!(wait, Wait::Output(_));
             let is_ended = |request: &ParkedRequest| {

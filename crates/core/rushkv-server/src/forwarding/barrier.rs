@@ -11,7 +11,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use rushkv_types::driver::{ConnectionId, Host};
-use rushkv_types::{Address, Duration, FeatureVersion, Instant, PartitionId, Slot, get_slot_range};
+use rushkv_types::{Address, Duration, FeatureVersion, Instant, PartitionId, Slot};
 
 use super::{Message, Peer};
 use crate::Server;
@@ -22,10 +22,10 @@ use crate::frontend::connection::Barrier as ConnectionBarrier;
 /// The time for which a server counts as a forwarder after it has announced a change of primary or forwarded a write.
 const FORWARDER_LIFETIME: Duration = Duration::from_secs(10);
 /// A forwarder that leaves a flush unanswered for this long is forgotten.
-const SILENCE_TIMEOUT: Duration = Duration::from_millis(250);
+pub(super) const SILENCE_TIMEOUT: Duration = Duration::from_millis(250);
 /// The longest time for which a flush waits for the backlog of a connection, and for anything.
 const BACKLOG_TIMEOUT: Duration = Duration::from_millis(500);
-const FLUSH_TIMEOUT: Duration = Duration::from_secs(1);
+pub(super) const FLUSH_TIMEOUT: Duration = Duration::from_secs(1);
 /// The number of turns after which a server has read the input that arrived before a frame, without and with backlogs.
 const INPUT_TURN_COUNTS: [u32; 2] = [2, 32];
 /// The most passed slots of a partition. Beyond it, all of them wait for a flush once more.
@@ -242,14 +242,12 @@ impl Server {
                 flush.request_count = Some(self.forwarding.sessions.request_count);
             }
             let partition_count = self.replicator.get_map().get_partition_count();
-            let is_complete =
-                !self.forwarding.sessions.has_uncertain_write(get_slot_range(partition, partition_count))
-                    && flush.request_count.is_some_and(|count| {
-                        self.forwarding
-                            .sessions
-                            .iter_connections(partition, partition_count)
-                            .all(|(_, oldest)| oldest >= count)
-                    });
+            let is_complete = flush.request_count.is_some_and(|count| {
+                self.forwarding
+                    .sessions
+                    .iter_connections(partition, partition_count)
+                    .all(|(_, oldest)| oldest >= count)
+            });
             if is_complete {
                 flush.primary.send_message(host, &Message::FlushReply { id, partition, is_complete });
             } else if self.now - flush.started_at < FLUSH_TIMEOUT {

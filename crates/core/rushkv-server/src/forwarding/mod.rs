@@ -12,10 +12,12 @@
 //! | `transactions` | The form in which a transaction is forwarded |
 //! | `tunnel` | The connections of that client, as byte streams over frames |
 //! | `barrier` | Keeps a direct request behind the requests that its client has sent to the former primary |
+//! | `holds` | Keeps a forwarded write from taking effect after a command that follows its `UNCERTAIN` |
 //!
 //! See `docs/connections.md` and `journal/forwarding.md`.
 
 mod barrier;
+mod holds;
 pub(crate) mod pipelines;
 mod policy;
 mod run_ends;
@@ -31,6 +33,7 @@ use rushkv_types::{Address, ClusterId, Duration, Epoch, Instant, PartitionId, Ra
 use serde::{Deserialize, Serialize};
 
 use self::barrier::Barriers;
+use self::holds::Holds;
 use self::sessions::Sessions;
 use self::tunnel::{AcceptedTunnels, TunnelEnd, TunnelId, TunnelMessage};
 use crate::Server;
@@ -88,6 +91,7 @@ pub(crate) struct Forwarding {
     sessions: Sessions,
     accepted_tunnels: AcceptedTunnels,
     barriers: Barriers,
+    holds: Holds,
     /// The configuration of each partition in which a forwarded request has failed.
     failed_epochs: BTreeMap<PartitionId, Epoch>,
     /// The partitions that may have requests in [`Wait::Forwarding`].
@@ -107,6 +111,7 @@ impl Forwarding {
             sessions: Sessions::default(),
             accepted_tunnels: AcceptedTunnels::default(),
             barriers: Barriers::default(),
+            holds: Holds::default(),
             failed_epochs: BTreeMap::new(),
             awaited_partitions: BTreeSet::new(),
             demotion_count: 0,

@@ -46,20 +46,6 @@ impl Server {
         if header.ticket.is_some() {
             return Continue(());
         }
-        // A redirect would let the request pass that write.
-        if self.forwarding.sessions.has_uncertain_write(slot..slot + 1) {
-            // The partition may serve again only after this server has exited, which each waiting request delays.
-            if self.is_draining() {
-                self.refuse_request(
-                    host,
-                    origin,
-                    partition,
-                    "has an uncertain write at this stopping server",
-                );
-                return Break(None);
-            }
-            return Break(Some(self.forwarding.begin_wait(partition)));
-        }
         if position.follows_write && self.must_end_written_run(host, request, position) {
             self.await_run_end(host, header, position)?;
         }

@@ -3,8 +3,7 @@
 //! Each connection with unanswered forwarded requests has a *session*, whose [`Pipeline`] keeps their order within a slot and bounds the
 //! memory of their replies. The sessions of a user share one [`ClientCore`], which repeats calls exactly once over tunnels.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::ops::Range;
+use std::collections::{BTreeMap, VecDeque};
 
 use rushkv_client::{
     BatchId, CallError, CallResult, Cause, ClientCore, ClientSettings, Pipeline, ReplyAllowance, Transport,
@@ -79,8 +78,6 @@ struct UserClient {
 pub(super) struct Sessions {
     sessions: BTreeMap<ConnectionId, Session>,
     clients: BTreeMap<Principal, UserClient>,
-    /// The slots in which a write that has got `UNCERTAIN` can still take effect.
-    uncertain_slots: BTreeSet<Slot>,
     /// The number of requests that have been forwarded.
     pub request_count: u64,
 }
@@ -96,13 +93,7 @@ fn complete_call(sessions: &mut BTreeMap<ConnectionId, Session>, token: CallToke
 impl Sessions {
     #[inline]
     pub(super) fn has_requests(&self) -> bool {
-        !self.sessions.is_empty() || !self.uncertain_slots.is_empty()
-    }
-
-    /// Returns whether a forwarded write in one of `slots` has got `UNCERTAIN`, and can still take effect.
-    #[inline]
-    pub(super) fn has_uncertain_write(&self, slots: Range<Slot>) -> bool {
-        !self.uncertain_slots.is_empty() && self.uncertain_slots.range(slots).next().is_some()
+        !self.sessions.is_empty()
     }
 
     /// Returns the unanswered forwarded requests of `connection` in `slot`, if there are any.
@@ -126,11 +117,25 @@ impl Sessions {
 
     /// Closes the tunnels to the server with the peer `address`.
     pub(super) fn close_tunnels(&mut self, host: &mut dyn Host, address: &str, now: Instant) {
-        for UserClient { core, tunnels, .. } in self.clients.values_mut() {
-            for (connection, tunnel) in tunnels.extract_if(.., |_, tunnel| tunnel.peer.address == address) {
-                tunnel.close_tunnel(host);
-                core.handle_closed(now, connection, "the server is unreachable");
-            }
+        for client in self.clients.values_mut() {
+            client.close_tunnels(host, now, "the server is unreachable", |tunnel| {
+                tunnel.peer.address == address
+            });
+        }
+    }
+}
+
+impl UserClient {
+    fn close_tunnels(
+        &mut self,
+        host: &mut dyn Host,
+        now: Instant,
+        reason: &str,
+        is_selected: impl Fn(&Tunnel) -> bool,
+    ) {
+        for (connection, tunnel) in self.tunnels.extract_if(.., |_, tunnel| is_selected(tunnel)) {
+            tunnel.close_tunnel(host);
+            self.core.handle_closed(now, connection, reason);
         }
     }
 }
@@ -308,16 +313,14 @@ impl Server {
             }
             self.charge_session(id);
         }
-        let Sessions { sessions, clients, uncertain_slots, .. } = &mut self.forwarding.sessions;
-        sessions.retain(|_, session| !session.requests.is_empty());
-        uncertain_slots.retain(|&slot| clients.values().any(|client| client.core.has_uncertain_write(slot)));
+        self.forwarding.sessions.sessions.retain(|_, session| !session.requests.is_empty());
         deadline.min(self.finish_client_turns(host))
     }
 
     fn deliver_forwarded_replies(&mut self, host: &mut dyn Host, id: ConnectionId) {
-        let Sessions { sessions, uncertain_slots, .. } = &mut self.forwarding.sessions;
+        let Sessions { sessions, clients, .. } = &mut self.forwarding.sessions;
         let session = sessions.get_mut(&id).expect("the connection has a session");
-        let mut results = Vec::new();
+        let (mut results, mut uncertain_slots) = (Vec::new(), Vec::new());
         session.pipeline.drain_results(|(), result| {
             let request = session.requests.pop_front().expect("each step has a request");
             let load = session.slot_loads.get_mut(&request.slot).expect("each request is counted");
@@ -327,10 +330,18 @@ impl Server {
                 session.slot_loads.remove(&request.slot);
             }
             if matches!(result.as_ref().map_err(|error| &**error), Err(CallError::Uncertain(_))) {
-                uncertain_slots.insert(request.slot);
+                uncertain_slots.push(request.slot);
             }
             results.push((request, is_slot_idle, result.map(std::mem::take)));
         });
+        // No challenge for these writes may be answered from now on. The other calls are repeated on new tunnels.
+        if !uncertain_slots.is_empty() {
+            let client = clients.get_mut(&session.user).expect("a session has a client");
+            client.close_tunnels(host, self.now, "a write has become uncertain", |_| true);
+            let is_uncertain =
+                |token: &CallToken| token.connection == id && uncertain_slots.contains(&token.batch.slot);
+            client.core.abandon_calls(self.now, is_uncertain);
+        }
         for (ForwardedRequest { origin, partition, is_transaction, .. }, is_slot_idle, mut result) in results
         {
             if is_transaction
@@ -452,13 +463,10 @@ impl Server {
     /// Runs the timers and writes the output of each client, drops the idle ones, and returns the earliest deadline.
     fn finish_client_turns(&mut self, host: &mut dyn Host) -> Instant {
         let (now, map, header) = (self.now, self.replicator.get_map(), &self.encode_forwarding_header());
-        let Forwarding { sessions: Sessions { sessions, clients, uncertain_slots, .. }, random, .. } =
-            &mut self.forwarding;
+        let Forwarding { sessions: Sessions { sessions, clients, .. }, random, .. } = &mut self.forwarding;
         let mut deadline = Instant::NEVER;
         clients.retain(|user, UserClient { core, tunnels, last_used_at }| {
-            if now - *last_used_at >= CLIENT_IDLE_TIMEOUT
-                && uncertain_slots.is_empty()
-                && sessions.values().all(|each| each.user != *user)
+            if now - *last_used_at >= CLIENT_IDLE_TIMEOUT && sessions.values().all(|each| each.user != *user)
             {
                 tunnels.values().for_each(|tunnel| tunnel.close_tunnel(host));
                 return false;

@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 
 use rushkv_types::driver::{ConnectionId, Host};
-use rushkv_types::{Duration, Instant};
+use rushkv_types::{Duration, Instant, Slot};
 use serde::{Deserialize, Serialize};
 
 use super::{Message, Peer};
@@ -51,6 +51,15 @@ pub(super) enum TunnelMessage<'a> {
         bytes: &'a [u8],
     },
     Close,
+    /// Asks the client end whether the tunnel is still open. See [`super::holds`].
+    Challenge {
+        slot: Slot,
+        challenge: u64,
+    },
+    ChallengeAnswer {
+        slot: Slot,
+        challenge: u64,
+    },
 }
 
 /// Returns whether `id` is that of the server end of a tunnel.
@@ -134,7 +143,11 @@ impl Tunnel {
     ) -> Option<&'a [u8]> {
         let (offset, consumed_bytes, bytes) = match message {
             TunnelMessage::Data { offset, consumed_bytes, bytes } => (offset, consumed_bytes, bytes),
-            TunnelMessage::Open(_) => return Some(&[]),
+            TunnelMessage::Challenge { slot, challenge } => {
+                self.send_message(host, TunnelMessage::ChallengeAnswer { slot, challenge });
+                return Some(&[]);
+            }
+            TunnelMessage::Open(_) | TunnelMessage::ChallengeAnswer { .. } => return Some(&[]),
             TunnelMessage::Close => return None,
         };
         if offset > self.received_bytes || consumed_bytes > self.sent_bytes {
@@ -174,8 +187,8 @@ impl Server {
             let tunnel = Tunnel::new(id, self.create_peer(sender), TunnelEnd::Client);
             return match message {
                 TunnelMessage::Open(principal) => self.accept_tunnel(host, tunnel, &principal),
-                TunnelMessage::Data { .. } => tunnel.close_tunnel(host),
                 TunnelMessage::Close => {}
+                _ => tunnel.close_tunnel(host),
             };
         };
         let connection_id = *connection_id;
@@ -185,6 +198,9 @@ impl Server {
             return self.handle_tunnel_input(host, sender, id, message);
         };
         *last_frame_at = self.now;
+        if let TunnelMessage::ChallengeAnswer { slot, challenge } = message {
+            return self.handle_challenge_answer(slot, challenge);
+        }
         let tunnel = connection.tunnel.as_mut().expect("the connection has the id of a tunnel");
         let Some(bytes) = tunnel.receive_message(host, message) else {
             return self.clients.close_connection(host, connection_id);

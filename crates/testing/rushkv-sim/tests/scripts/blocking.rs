@@ -8,13 +8,9 @@ use crate::harness::{MANAGERS, Script, run_adjusted_script, run_script, use_long
 
 /// Sends `command` to the primary on a new connection, and waits until it has arrived.
 fn block_session(script: &mut Script, command: &str) -> ConnectionId {
-    let primary = script.get_primary();
-    let count_commands = |script: &Script| {
-        script.simulation.cluster.get_server(primary).unwrap().get_statistics().counters.commands
-    };
-    let (session, command_count) = (script.open_session(primary), count_commands(script));
-    script.send_lines(session, command);
-    script.wait_until(|script| count_commands(script) > command_count);
+    let session = script.open_session(script.get_primary());
+    // Both commands are in one segment.
+    assert_eq!(script.execute_in_session(session, &format!("PING\n{command}")), "PONG");
     session
 }
 

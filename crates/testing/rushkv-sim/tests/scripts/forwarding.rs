@@ -1,6 +1,6 @@
 //! Requests of stock clients at a server that is not their primary. All keys are in the one partition, and `{a}` and `{b}` in two slots.
 
-use rushkv_sim::driver::{Endpoint, LinkEffect, MILLISECOND};
+use rushkv_sim::driver::{Endpoint, LinkEffect, MICROSECOND, MILLISECOND};
 use rushkv_sim::plan::{FaultKind, PausePositions, Plan};
 use rushkv_types::driver::ConnectionId;
 
@@ -370,17 +370,30 @@ fn client_is_redirected_after_the_primary_has_been_unreachable_for_its_server() 
 }
 
 #[test]
-fn requests_wait_for_the_outcome_of_an_uncertain_forwarded_write() {
-    run_adjusted_script(add_server, |script| {
-        let (former_primary, session) = start_forwarding(script);
-        script.impair_link(&[former_primary], &[script.get_primary()], LinkEffect::Hold, 3_000);
-        assert_eq!(script.execute_in_session(session, "INCR {a}"), "UNCERTAIN");
-        assert_eq!(script.execute_in_session(session, "GET {a}"), "MOVED");
-        let direct_session = script.open_session(script.get_primary());
-        let value = script.execute_in_session(direct_session, "GET {a}");
-        script.run_for(3_000);
-        assert_eq!(script.execute_in_session(direct_session, "GET {a}"), value);
-    });
+fn uncertain_forwarded_write_does_not_take_effect_after_a_later_direct_command() {
+    // The network delays the write itself, its challenge, or the answer to that.
+    for (delay_start_us, is_reply_delayed) in [(0, false), (0, true), (900, false), (1_200, false)] {
+        for command in ["GET {a}", "SET {a} 7"] {
+            run_adjusted_script(add_server, |script| {
+                let (former_primary, session) = start_forwarding(script);
+                let mut link = [former_primary, script.get_primary()];
+                let direct_session = script.open_session(link[1]);
+                link.rotate_left(usize::from(is_reply_delayed));
+                script.send_lines(session, "INCR {a}\nINCR {a}");
+                script
+                    .simulation
+                    .run_until(script.simulation.world.now + delay_start_us * MICROSECOND)
+                    .unwrap();
+                script.impair_link(&link[..1], &link[1..], LinkEffect::Hold, 3_000);
+                script.read_session_text(session);
+                script.read_session_text(session);
+                script.execute_in_session(direct_session, command);
+                let value = script.execute_in_session(direct_session, "GET {a}");
+                script.run_for(3_000);
+                assert_eq!(script.execute_in_session(direct_session, "GET {a}"), value);
+            });
+        }
+    }
 }
 
 #[test]

@@ -406,15 +406,38 @@ fn busy_primary_whose_clocks_both_stopped_keeps_an_abandoned_write_before_a_late
 }
 
 #[test]
-#[should_panic(expected = "the abandoned write was applied")]
-fn known_issue_abandoned_write_is_applied_after_a_stop_of_both_clocks_of_a_busy_primary() {
-    let script = &mut Script::start_cluster(1, |_| {});
-    let members = script.get_members();
-    let session = script.open_session(members[0]);
-    script.run_load(300);
-    script.impair_link(&members[1..], &members[..1], LinkEffect::Hold, 2_005);
-    stop_all_clocks(script, &members);
-    script.send_lines(session, "INCR {late}");
-    script.simulation.world.shut_down_client_output(session);
-    assert_ne!(script.read_session_text(session), "1", "the abandoned write was applied");
+fn busy_primary_whose_clocks_both_stopped_applies_a_write_only_if_its_connection_is_open() {
+    // Either the backups or the manager show the stop.
+    for paused_count in [1, 3] {
+        run_script(|script| {
+            let members @ [primary, first, second] = script.get_members();
+            let [closed, open] = [(); 2].map(|()| script.open_session(primary));
+            script.run_load(300);
+            if paused_count == 1 {
+                script.inject_fault(&MANAGERS, FaultKind::Freeze, 3_000);
+            }
+            // The requests precede the frames that show the stop.
+            script.impair_link(&[first, second], &[primary], LinkEffect::Hold, 2_005);
+            stop_all_clocks(script, &members[..paused_count]);
+            script.send_lines(closed, "INCR {late}:closed");
+            script.send_lines(open, "INCR {late}:open");
+            script.simulation.world.shut_down_client_output(closed);
+            assert_eq!([closed, open].map(|session| script.read_session_text(session)), ["TIMEDOUT", "1"]);
+        });
+    }
+}
+
+#[test]
+fn later_write_waits_for_one_whose_client_has_just_ended_its_input() {
+    run_script(|script| {
+        let primary = script.get_primary();
+        let [closed, open] = [(); 2].map(|()| script.open_session(primary));
+        script.run_load(100);
+        script.inject_fault(&[primary], FaultKind::Freeze, 10);
+        script.send_lines(closed, "INCR {half}\nINCR {half}");
+        script.simulation.world.shut_down_client_output(closed);
+        script.run_for(1);
+        script.send_lines(open, "INCR {half}");
+        assert_eq!([closed, closed, open].map(|session| script.read_session_text(session)), ["1", "2", "3"]);
+    });
 }

@@ -2,8 +2,10 @@
 
 use std::io::Write;
 
+use rushkv_resp::native::Call;
+
 use crate::common::{ClusterSettings, Role, TIMEOUT, TestCluster, wait_until, wait_until_stopped};
-use crate::mock_server::start_mock_cluster;
+use crate::mock_server::{BuildReply, start_mock_cluster};
 use crate::support::Proxy;
 
 #[test]
@@ -66,4 +68,33 @@ fn writes_that_are_abandoned_during_a_pause_of_the_proxy_do_not_start() {
     assert!(transaction.read_reply().unwrap().contains("EXECABORT"));
     assert_eq!(waiting.read_reply().unwrap(), "1");
     waiting.assert_replies(&[("GET counter", "1")]);
+}
+
+#[test]
+fn abandoned_write_does_not_start_after_a_pause_that_only_the_clock_of_a_server_shows() {
+    // The pongs of the server show the time 1 ms.
+    let build_replies: [(BuildReply, _); 2] = [
+        (|call| Some(build_timed_reply(call, 0)), "1"),
+        (|call| Some(build_timed_reply(call, 3_600)), "it was not applied"),
+    ];
+    for (build_reply, expected) in build_replies {
+        let (proxy, _calls) = start_mock_cluster(build_reply);
+        let mut client = proxy.connect();
+        client.assert_replies(&[("INCR counter", "1")]);
+        proxy.run_while_frozen(|| {
+            client.stream.write_all(b"INCR counter\r\n").unwrap();
+            client.stream.shutdown(std::net::Shutdown::Write).unwrap();
+        });
+        let reply = client.read_reply().unwrap();
+        assert!(reply.ends_with(expected), "got {reply}; expected {expected}");
+    }
+}
+
+/// Answers `TIME` with `time_seconds`, and a batch of one command with 1.
+fn build_timed_reply(call: &Call<'_>, time_seconds: u16) -> Vec<u8> {
+    let seconds = time_seconds.to_string();
+    match call.commands.ends_with(b"TIME\r\n") {
+        true => format!("*2\r\n${}\r\n{seconds}\r\n$1\r\n0\r\n", seconds.len()).into_bytes(),
+        false => b"*1\r\n:1\r\n".to_vec(),
+    }
 }

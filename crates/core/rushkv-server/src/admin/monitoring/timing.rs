@@ -76,9 +76,11 @@ impl Origin {
 impl From<Wait> for DelayCause {
     fn from(wait: Wait) -> Self {
         match wait {
-            Wait::Route(_) | Wait::Forwarding(_) | Wait::Confirmation(_) | Wait::Clocks => {
-                Self::Reconfiguration
-            }
+            Wait::Route(_)
+            | Wait::Forwarding(_)
+            | Wait::Confirmation(_)
+            | Wait::Clocks
+            | Wait::ClockCheck(_) => Self::Reconfiguration,
             Wait::WriteCapacity(_) | Wait::LearnerPacing(..) => Self::Backpressure,
             Wait::LongQueue(_) => Self::LongRequest,
             Wait::Load(_) => Self::DiskRead,
