@@ -32,7 +32,6 @@ mod settings;
 
 pub use admin::statistics::{Metric, ServerCounters, ServerStatistics};
 
-pub use compat::resend_risk::{ResendRisk, UnfinishedWork};
 pub use frontend::single_shard::execute_single_shard_command;
 pub use frontend::users::{InvalidPasswordHash, PasswordHash, SALT_BYTES, User, UserRole};
 pub use rushkv_session::DEFAULT_USER_NAME;

@@ -200,7 +200,7 @@ impl Server {
             store,
             output_bytes: self.clients.output_bytes,
             connection_count: self.clients.get_connection_count(),
-            client_buffer_bytes: self.clients.memory_bytes,
+            client_buffer_bytes: self.clients.memory.get_used_bytes(),
             parked_request_count: self.waiting.get_request_count(),
             primary_count: self.promoted_partitions.len(),
             replica_count: self.replicator.iter_partitions().count(),

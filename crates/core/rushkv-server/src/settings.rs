@@ -83,7 +83,7 @@ impl ServerSettings {
             // precedes the next timer.
             late_write_timeout: Duration::from_millis(700),
             write_timeout: Duration::from_secs(10),
-            authentication_timeout: Duration::from_secs(30),
+            authentication_timeout: rushkv_session::AUTHENTICATION_TIMEOUT,
             handover_timeout: Duration::from_secs(3),
             shutdown_linger: Duration::from_millis(500),
             slow_log_threshold: Duration::from_millis(10),

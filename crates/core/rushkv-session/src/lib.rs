@@ -10,6 +10,8 @@ mod cluster;
 mod handshake;
 mod information;
 mod keyspace;
+mod memory;
+mod resend_risk;
 mod session;
 mod transaction;
 
@@ -18,6 +20,11 @@ pub use cluster::{ClusterCommand, WaitCommand};
 pub use handshake::{DEFAULT_USER_NAME, Login, NOT_AUTHENTICATED_ERROR, needs_authentication};
 pub use information::{Endpoint, Fields, Information};
 pub use keyspace::{KeyspaceCommand, is_keyspace_command};
+pub use memory::{
+    AUTHENTICATION_TIMEOUT, ConnectionMemory, MEMORY_WAIT_TIMEOUT, PIPELINE_INPUT_BYTES, Pressure,
+    get_max_request_bytes,
+};
+pub use resend_risk::{ResendRisk, UnfinishedWork};
 pub use session::{Action, Session, needs_earlier_replies};
 pub use transaction::{Transaction, merge_slots, visit_commands};
 

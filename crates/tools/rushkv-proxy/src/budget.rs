@@ -6,27 +6,14 @@
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::rc::Rc;
-use std::time::Duration;
 
+use rushkv_session::{ConnectionMemory, MEMORY_WAIT_TIMEOUT, Pressure};
 use tokio::sync::{Notify, Semaphore, SemaphorePermit};
 use tokio::task::AbortHandle;
 use tokio::time::Instant;
 
 use super::backends::Backends;
 use super::metrics::ThreadState;
-
-/// How long connections wait without any spare memory before the largest ones are closed.
-const ADMISSION_TIMEOUT: Duration = Duration::from_secs(2);
-
-/// How much of the budget is in use.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Pressure {
-    /// Less than a quarter.
-    Low,
-    /// Less than half.
-    Moderate,
-    High,
-}
 
 /// The memory of one connection.
 #[derive(Clone, Copy, Default)]
@@ -40,8 +27,7 @@ pub struct Usage {
 type Charge = Rc<Cell<Option<Usage>>>;
 
 pub struct MemoryBudget {
-    limit_bytes: usize,
-    used_bytes: Cell<usize>,
+    memory: Cell<ConnectionMemory>,
     connections: RefCell<BTreeMap<u64, (Charge, AbortHandle)>>,
     /// When to close the largest connections, if connections are waiting for memory.
     admission_deadline: Cell<Option<Instant>>,
@@ -53,10 +39,9 @@ pub struct MemoryBudget {
 
 impl MemoryBudget {
     pub fn new(limit_bytes: usize) -> Rc<Self> {
-        let (used_bytes, connections, admission_deadline, spare_memory, eviction_count) = Default::default();
+        let (connections, admission_deadline, spare_memory, eviction_count) = Default::default();
         Rc::new(Self {
-            limit_bytes,
-            used_bytes,
+            memory: Cell::new(ConnectionMemory::new(limit_bytes)),
             connections,
             admission_deadline,
             spare_memory,
@@ -84,8 +69,8 @@ impl MemoryBudget {
     pub fn describe_thread(&self, backends: &Backends) -> ThreadState {
         ThreadState {
             connection_count: self.connections.borrow().len(),
-            used_bytes: self.used_bytes.get(),
-            limit_bytes: self.limit_bytes,
+            used_bytes: self.memory.get().get_used_bytes(),
+            limit_bytes: self.memory.get().get_limit_bytes(),
             eviction_count: self.eviction_count.get(),
             client_counters: backends.list_counters(),
             has_routes: backends
@@ -95,18 +80,15 @@ impl MemoryBudget {
     }
 
     fn get_pressure(&self) -> Pressure {
-        match self.used_bytes.get() {
-            used_bytes if used_bytes < self.limit_bytes / 4 => Pressure::Low,
-            used_bytes if used_bytes < self.limit_bytes / 2 => Pressure::Moderate,
-            _ => Pressure::High,
-        }
+        self.memory.get().get_pressure()
     }
 
     fn replace_charge(&self, charge: &Charge, usage: Option<Usage>) {
         let Some(old_usage) = charge.get() else { return };
         charge.set(usage);
-        self.used_bytes
-            .set(self.used_bytes.get() - old_usage.total_bytes + usage.unwrap_or_default().total_bytes);
+        self.memory.update(|memory| {
+            memory.replace_charge(old_usage.total_bytes, usage.unwrap_or_default().total_bytes)
+        });
         if self.get_pressure() < Pressure::High && self.admission_deadline.take().is_some() {
             self.spare_memory.notify_waiters();
         }
@@ -124,8 +106,8 @@ impl MemoryBudget {
         let (id, (charge, task)) = largest.expect("memory is charged to a connection");
         tracing::warn!(
             "client buffers hold {} of {} bytes; closing connection {id}, which holds {}",
-            self.used_bytes.get(),
-            self.limit_bytes,
+            self.memory.get().get_used_bytes(),
+            self.memory.get().get_limit_bytes(),
             charge.get().unwrap_or_default().total_bytes
         );
         self.replace_charge(charge, None);
@@ -145,9 +127,10 @@ impl MemoryAccount {
     /// Returns the pressure on this connection. Its own memory does not make that moderate: a client that sends a whole
     /// pipeline before it reads could never relieve it.
     pub fn get_pressure(&self) -> Pressure {
-        let other_bytes = self.budget.used_bytes.get() - self.charge.get().unwrap_or_default().total_bytes;
-        match self.budget.get_pressure() {
-            Pressure::Moderate if other_bytes < self.budget.limit_bytes / 4 => Pressure::Low,
+        let (memory, own_bytes) =
+            (self.budget.memory.get(), self.charge.get().unwrap_or_default().total_bytes);
+        match memory.get_pressure() {
+            Pressure::Moderate => memory.replace_charge(own_bytes, 0).get_pressure(),
             pressure => pressure,
         }
     }
@@ -155,7 +138,7 @@ impl MemoryAccount {
     /// Returns the size of the largest reply for which a connection may reserve memory beyond its own limit.
     pub fn get_max_reply_bytes(&self) -> usize {
         match self.get_pressure() {
-            Pressure::High => (self.budget.limit_bytes / 4 * 3).saturating_sub(self.budget.used_bytes.get()),
+            Pressure::High => self.budget.memory.get().get_spare_bytes(3, 4),
             _ => usize::MAX,
         }
     }
@@ -163,12 +146,12 @@ impl MemoryAccount {
     /// Returns how much input a connection may read before it can execute it. Such bytes take at most an eighth of the
     /// budget, which is half of the share from which [`Self::wait_for_spare_memory`] closes connections.
     pub fn get_read_ahead_bytes(&self) -> usize {
-        (self.budget.limit_bytes / 8).saturating_sub(self.budget.used_bytes.get())
+        self.budget.memory.get().get_spare_bytes(1, 8)
     }
 
     /// Returns how much input a woken pop may read to find its end. The pressure stays below high, which closes connections.
     pub fn get_drain_bytes(&self) -> usize {
-        (self.budget.limit_bytes / 32 * 15).saturating_sub(self.budget.used_bytes.get())
+        self.budget.memory.get().get_spare_bytes(15, 32)
     }
 
     /// Returns the only permit to read a long input before a pop. Concurrent reads would use up the memory before any ends.
@@ -179,24 +162,24 @@ impl MemoryAccount {
     /// Records that the connection has `usage`, and closes the largest connections while the limit is exceeded.
     pub fn set_charge(&self, usage: Usage) {
         self.budget.replace_charge(&self.charge, Some(usage));
-        while self.budget.used_bytes.get() > self.budget.limit_bytes {
+        while self.budget.memory.get().is_exceeded() {
             self.budget.close_largest_connection(|usage| usage.total_bytes);
         }
     }
 
-    /// Returns once the pressure is not high, which it enforces after [`ADMISSION_TIMEOUT`] if clients are the cause.
+    /// Returns once the pressure is not high, which it enforces after [`MEMORY_WAIT_TIMEOUT`] if clients are the cause.
     pub async fn wait_for_spare_memory(&self) {
         let budget = &self.budget;
         while budget.get_pressure() == Pressure::High {
             let deadline =
-                budget.admission_deadline.get().unwrap_or_else(|| Instant::now() + ADMISSION_TIMEOUT);
+                budget.admission_deadline.get().unwrap_or_else(|| Instant::now() + MEMORY_WAIT_TIMEOUT);
             budget.admission_deadline.set(Some(deadline));
             if Instant::now() < deadline {
                 _ = tokio::time::timeout_at(deadline, budget.spare_memory.notified()).await;
                 continue;
             }
-            budget.admission_deadline.set(Some(Instant::now() + ADMISSION_TIMEOUT));
-            while budget.sum_buffered_bytes() >= budget.limit_bytes / 4 {
+            budget.admission_deadline.set(Some(Instant::now() + MEMORY_WAIT_TIMEOUT));
+            while budget.sum_buffered_bytes() >= budget.memory.get().get_limit_bytes() / 4 {
                 budget.close_largest_connection(|usage| usage.buffered_bytes);
             }
         }

@@ -10,15 +10,17 @@ use std::time::Duration;
 
 use rushkv_client::ReplyAllowance;
 use rushkv_commands::resolve_command;
-use rushkv_resp::limits::{MAX_REQUEST_BYTES, MAX_UNAUTHENTICATED_BYTES};
+use rushkv_resp::limits::MAX_UNAUTHENTICATED_BYTES;
 use rushkv_resp::{ParsedRequest, RequestParser, split_arguments};
 use rushkv_runtime::read_clock;
-use rushkv_server::{ResendRisk, UnfinishedWork};
+use rushkv_session::{
+    AUTHENTICATION_TIMEOUT, PIPELINE_INPUT_BYTES, Pressure, ResendRisk, UnfinishedWork, get_max_request_bytes,
+};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::time::{Sleep, sleep, timeout};
 
 use super::blocking::{BlockingPhase, InputState};
-use super::budget::{MemoryAccount, Pressure, Usage};
+use super::budget::{MemoryAccount, Usage};
 use super::input_monitor::InputMonitor;
 use super::pauses::{detect_recent_pause, detect_recent_stop};
 use super::session::{Dispatch, Session};
@@ -26,7 +28,6 @@ use super::socket::{CHUNK_BYTES, Socket};
 use super::stop_signal::{StopListener, StopSignal};
 use super::tcp_state::TcpState;
 
-const AUTHENTICATION_TIMEOUT: Duration = Duration::from_secs(30);
 /// The longest wait for a reset, after a reply to a client whose input may have ended unnoticed.
 const RESET_TIMEOUT: Duration = Duration::from_secs(1);
 /// The interval at which a connection whose client is not reading checks whether its limits have risen, and one that waits
@@ -55,12 +56,11 @@ struct Limits {
 }
 
 impl Limits {
-    /// Many clients send a whole pipeline before they read, and would deadlock if the proxy stopped reading too.
     const LOW_PRESSURE: Self = Self {
         step_count: 1 << 16,
         pipeline_bytes: 8 << 20,
         output_bytes: 64 << 20,
-        blocked_input_bytes: 32 << 20,
+        blocked_input_bytes: PIPELINE_INPUT_BYTES,
         read_bytes: CHUNK_BYTES,
     };
     const MODERATE_PRESSURE: Self = Self { step_count: 8192, output_bytes: 1 << 20, ..Self::LOW_PRESSURE };
@@ -332,12 +332,7 @@ impl<Stream: AsyncRead + AsyncWrite + Unpin> Connection<Stream> {
     fn execute_input(&mut self, limits: Limits) -> Stop {
         let (session, input, mut offset) = (&mut self.session, self.socket.input.get_bytes(), 0);
         let output = &mut self.socket.output;
-        let is_authenticated = session.is_authenticated();
-        self.parser.set_max_request_bytes(if is_authenticated {
-            MAX_REQUEST_BYTES
-        } else {
-            MAX_UNAUTHENTICATED_BYTES
-        });
+        self.parser.set_max_request_bytes(get_max_request_bytes(session.is_authenticated()));
         let stop = loop {
             if session.is_closing
                 || output.get_byte_count() >= limits.output_bytes

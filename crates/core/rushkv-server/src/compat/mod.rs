@@ -9,7 +9,6 @@ pub(crate) mod keyspace_scope;
 pub(crate) mod late_writes;
 pub(crate) mod lost_watches;
 pub(crate) mod reply_timeouts;
-pub(crate) mod resend_risk;
 pub(crate) mod scan_cursors;
 pub(crate) mod stock_redirects;
 pub(crate) mod superseded_writes;

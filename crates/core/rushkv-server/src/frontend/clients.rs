@@ -11,7 +11,7 @@ use std::collections::{BTreeSet, VecDeque};
 
 use rushkv_resp::limits::MAX_UNAUTHENTICATED_BYTES;
 use rushkv_resp::limits::MAX_VALUE_BYTES;
-use rushkv_session::Session;
+use rushkv_session::{ConnectionMemory, MEMORY_WAIT_TIMEOUT, PIPELINE_INPUT_BYTES, Pressure, Session};
 use rushkv_types::driver::{ConnectionId, Host};
 use rushkv_types::{Duration, Instant, LARGE_OUTPUT_BYTES};
 
@@ -21,15 +21,9 @@ use crate::{HashMap, ServerSettings, create_hash_map};
 
 /// The size from which a request, or the reply of a read, needs spare memory.
 pub(crate) const LARGE_TRANSFER_BYTES: usize = 256 << 10;
-/// How long large transfers wait without any spare memory before the largest connection is closed.
-const ADMISSION_TIMEOUT: Duration = Duration::from_secs(2);
-/// The size of unexecuted input at which the driver stops reading from a connection.
+/// The size of unexecuted input at which the driver stops reading from a connection. Below a quarter of the total memory, a stalled
+/// connection and one behind a blocking command have [`PIPELINE_INPUT_BYTES`], because the end of the input arrives only after all its bytes.
 const PAUSE_INPUT_BYTES: usize = 16 << 10;
-/// The same size for a client that is not reading, while less than half of the total memory is in use.
-/// Many clients send a whole pipeline before they read, and would deadlock if the server stopped reading too.
-/// Below a quarter of the total memory, it also applies to a stalled connection and behind a blocking command, because the
-/// end of the input arrives only after all its bytes.
-const PIPELINE_INPUT_BYTES: usize = 32 << 20;
 /// The limit of unsent replies per connection while more than three quarters of the total memory are in use.
 const LOW_MEMORY_OUTPUT_BYTES: usize = 16 << 10;
 /// The most output of one connection that a turn writes. Copying it into the socket takes about 0.3 ms.
@@ -64,7 +58,7 @@ pub(crate) struct Clients {
     pub subscribers: BTreeSet<ConnectionId>,
     /// The unauthenticated connections, ordered by [`Connection::unauthenticated_since`].
     unauthenticated: BTreeSet<(Instant, ConnectionId)>,
-    /// Their part of `memory_bytes`.
+    /// Their part of `memory`.
     unauthenticated_bytes: usize,
     /// The paused RESP connections that are not stalled yet.
     paused: BTreeSet<ConnectionId>,
@@ -74,12 +68,11 @@ pub(crate) struct Clients {
     admission_queue: VecDeque<ConnectionId>,
     /// When to close the largest connection, if large transfers are waiting for memory.
     pub admission_deadline: Instant,
-    max_memory_bytes: usize,
     max_output_bytes: usize,
     buffer_pool: Vec<Vec<u8>>,
     pub limits: ConnectionLimits,
     /// The sum of `charged_bytes` over all connections.
-    pub memory_bytes: usize,
+    pub memory: ConnectionMemory,
     /// The number of bytes written since the server started.
     pub output_bytes: u64,
     /// The time that writes of at least [`LARGE_OUTPUT_BYTES`] have taken in this turn.
@@ -107,14 +100,13 @@ impl Clients {
             reset_connections: VecDeque::new(),
             admission_queue: VecDeque::new(),
             admission_deadline: Instant::NEVER,
-            max_memory_bytes: settings.client_buffer_bytes,
             max_output_bytes: settings.connection_output_bytes,
             buffer_pool: Vec::new(),
             limits: ConnectionLimits {
                 output_bytes: settings.connection_output_bytes,
                 waiting_requests: settings.max_waiting_requests,
             },
-            memory_bytes: 0,
+            memory: ConnectionMemory::new(settings.client_buffer_bytes),
             output_bytes: 0,
             large_output_duration: Duration::ZERO,
             has_abandoned_requests: false,
@@ -214,7 +206,7 @@ impl Clients {
     /// Forgets a connection. Replies to it are dropped from now on.
     fn remove_connection(&mut self, id: ConnectionId) {
         let Some(connection) = self.connections.remove(&id) else { return };
-        self.memory_bytes -= connection.charged_bytes;
+        self.memory = self.memory.replace_charge(connection.charged_bytes, 0);
         self.has_abandoned_requests |= connection.parked_count > 0;
         self.subscribers.remove(&id);
         self.paused.remove(&id);
@@ -243,10 +235,10 @@ impl Clients {
     /// while a quarter is in use, from which on the limits of other connections fall.
     fn find_excess_unauthenticated(&self) -> Option<ConnectionId> {
         let (_, id) = self.get_oldest_unauthenticated()?;
-        let max_count =
-            (self.max_memory_bytes / BYTES_PER_UNAUTHENTICATED_CONNECTION).max(MIN_UNAUTHENTICATED_LIMIT);
-        let has_excess_bytes = self.unauthenticated_bytes > self.max_memory_bytes / 16
-            && self.memory_bytes >= self.max_memory_bytes / 4;
+        let max_count = (self.memory.get_limit_bytes() / BYTES_PER_UNAUTHENTICATED_CONNECTION)
+            .max(MIN_UNAUTHENTICATED_LIMIT);
+        let has_excess_bytes = self.unauthenticated_bytes > self.memory.get_limit_bytes() / 16
+            && self.memory.get_pressure() > Pressure::Low;
         (has_excess_bytes || self.unauthenticated.len() > max_count).then_some(id)
     }
 
@@ -331,12 +323,12 @@ impl Clients {
             host.count_event("server_unauthenticated_connection_evicted");
             self.close_connection(host, id);
         }
-        while self.memory_bytes > self.max_memory_bytes {
+        while self.memory.is_exceeded() {
             self.close_largest_connection(host);
         }
         // A connection that exceeds only the lowered limit has unsent replies, so it is flushed and
         // scheduled again when they drain. Raising the limit therefore needs no scan.
-        self.limits.output_bytes = match self.memory_bytes > self.max_memory_bytes / 4 * 3 {
+        self.limits.output_bytes = match self.memory.get_spare_bytes(3, 4) == 0 {
             true => self.max_output_bytes.min(LOW_MEMORY_OUTPUT_BYTES),
             false => self.max_output_bytes,
         };
@@ -357,11 +349,11 @@ impl Clients {
     /// The same, with `uncharged_bytes` of replies that no flush has counted yet.
     #[inline]
     pub(crate) fn has_spare_memory_after(&self, uncharged_bytes: usize) -> bool {
-        self.memory_bytes + uncharged_bytes < self.max_memory_bytes / 2
+        self.memory.replace_charge(0, uncharged_bytes).get_pressure() < Pressure::High
     }
 
     /// Resumes the connections that wait with a large request, while there is spare memory. If transfers
-    /// have waited for [`ADMISSION_TIMEOUT`] without any, closes the connection that holds the most.
+    /// have waited for [`MEMORY_WAIT_TIMEOUT`] without any, closes the connection that holds the most.
     pub(crate) fn admit_large_requests(
         &mut self,
         host: &mut dyn Host,
@@ -386,14 +378,14 @@ impl Clients {
             }
         }
         if !self.has_spare_memory() && (has_waiting_replies || !self.admission_queue.is_empty()) {
-            self.admission_deadline = self.admission_deadline.min(now + ADMISSION_TIMEOUT);
+            self.admission_deadline = self.admission_deadline.min(now + MEMORY_WAIT_TIMEOUT);
         }
     }
 
     /// Pauses or resumes the open connection `id` according to its input, and updates its charge.
     fn apply_input_limits(&mut self, host: &mut dyn Host, id: ConnectionId) {
         let (has_spare_memory, can_read_ahead) =
-            (self.has_spare_memory(), self.memory_bytes < self.max_memory_bytes / 4);
+            (self.has_spare_memory(), self.memory.get_pressure() == Pressure::Low);
         let connection = self.connections.get_mut(&id).expect("the connection is open");
         let input_bytes = connection.input.len() - connection.input_offset;
         connection.admission = match connection.admission {
@@ -434,7 +426,7 @@ impl Clients {
     fn update_charge(&mut self, id: ConnectionId) {
         let connection = self.connections.get_mut(&id).expect("the connection is open");
         let memory_bytes = connection.get_memory_bytes();
-        self.memory_bytes = self.memory_bytes - connection.charged_bytes + memory_bytes;
+        self.memory = self.memory.replace_charge(connection.charged_bytes, memory_bytes);
         if connection.unauthenticated_since.is_some() {
             self.unauthenticated_bytes = self.unauthenticated_bytes - connection.charged_bytes + memory_bytes;
         }
@@ -500,7 +492,7 @@ impl Clients {
         tracing::warn!(
             client = connection.description.address,
             connection_bytes = connection.charged_bytes,
-            limit_bytes = self.max_memory_bytes,
+            limit_bytes = self.memory.get_limit_bytes(),
             "client buffers are exhausted; closing the largest connection"
         );
         host.count_event("server_connection_evicted");

@@ -1,15 +1,14 @@
 //! The state of one client connection, and its limits.
 
 use rushkv_resp::RequestParser;
-use rushkv_resp::limits::{MAX_REQUEST_BYTES, MAX_UNAUTHENTICATED_BYTES, MAX_VALUE_BYTES};
-use rushkv_session::Session;
+use rushkv_resp::limits::{MAX_REQUEST_BYTES, MAX_VALUE_BYTES};
+use rushkv_session::{ResendRisk, Session, get_max_request_bytes};
 use rushkv_types::Instant;
 
 use crate::compat::abandoned_pops::PopState;
 use crate::compat::input_ages::InputAges;
 use crate::compat::keyspace_scope::Assignment;
 use crate::compat::reply_timeouts::ReplyTimes;
-use crate::compat::resend_risk::ResendRisk;
 use crate::executor::tasks::Task;
 use crate::forwarding::pipelines::Pipelines;
 use crate::forwarding::tunnel::Tunnel;
@@ -215,9 +214,6 @@ impl Connection {
     /// Sets the identity, and the request size limit that goes with it.
     pub(crate) fn set_identity(&mut self, identity: Identity) {
         self.identity = identity;
-        self.parser = match identity {
-            Identity::Unauthenticated => RequestParser::new(MAX_UNAUTHENTICATED_BYTES),
-            Identity::Unrestricted | Identity::User(_) => RequestParser::default(),
-        };
+        self.parser = RequestParser::new(get_max_request_bytes(identity != Identity::Unauthenticated));
     }
 }

@@ -1,14 +1,15 @@
 //! The last phase of a stopping server: it starts no request, and closes each connection once it has written all replies.
 //!
-//! The proxy closes its connections by the same rule, [`crate::ResendRisk::permits_close`]. The driver limits the duration.
+//! The proxy closes its connections by the same rule, [`rushkv_session::ResendRisk::permits_close`]. The driver limits the duration.
 
 use rushkv_replication::Route;
+use rushkv_session::UnfinishedWork;
 use rushkv_types::driver::Host;
 
+use crate::Server;
 use crate::executor::request::RequestHeader;
 use crate::executor::waiting::Wait;
 use crate::server::Phase;
-use crate::{Server, UnfinishedWork};
 
 impl Server {
     /// Returns whether the server answers every request with a redirect or a refusal.

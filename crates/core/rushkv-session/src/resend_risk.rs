@@ -1,4 +1,4 @@
-//! Whether a library would apply a write twice if its connection timed out or closed now. The proxy uses this too.
+//! Whether a library would apply a write twice if its connection timed out or closed now.
 //!
 //! Libraries send a whole pipeline again, and RESP does not mark its end. So a pipeline counts as ended when its connection
 //! has neither input nor unanswered requests, unless the latest read can have filled a TCP segment.
