@@ -143,8 +143,15 @@ pub trait Host {
         false
     }
 
-    /// Returns whether bytes of `connection` have arrived that no [`Event::ClientData`] has delivered yet.
+    /// Returns whether bytes of `connection` have arrived that no [`Event::ClientData`] has delivered yet. While
+    /// another thread reads the connection, it is true even if that finds nothing.
     fn has_unread_input(&self, _connection: ConnectionId) -> bool {
+        false
+    }
+
+    /// Returns whether the driver knows of input on any connection that it has not delivered, so that a turn without input does not
+    /// show that the sockets are empty.
+    fn has_pending_input(&self) -> bool {
         false
     }
 

@@ -17,7 +17,7 @@ use rushkv_types::storage::{DiskSpace, Engine, Scan, SpaceLevel, StorageError, V
 use rushkv_types::{CLIENT_TIME_PER_TURN, Duration, Instant, LARGE_OUTPUT_BYTES, TurnShare, WallTime};
 
 use crate::affinity::LoopCpu;
-use crate::clients::Clients;
+use crate::clients::{self, Clients};
 use crate::core_reservation::start_core_reservation;
 use crate::delays::DelayLogger;
 use crate::faults::{DiskFaults, watch_fault_file};
@@ -34,7 +34,6 @@ use crate::system::{self, read_clock, spawn_thread};
 
 const MAX_POLL_EVENTS: usize = 4096;
 const PEER_READ_BYTES: usize = 256 << 10;
-const CLIENT_READ_BYTES: usize = 32 << 10;
 const CLIENT_BYTES_PER_TURN: usize = 256 << 10;
 const CLIENT_ACCEPTS_PER_TURN: usize = 32;
 /// Covers a typical turn, and is shorter than the slices of background threads.
@@ -54,6 +53,8 @@ pub struct DriverSettings {
     pub client_listeners: Vec<TcpListener>,
     /// The largest number of client connections.
     pub max_clients: usize,
+    /// The most threads that read and write client sockets beside the event loop. TLS handshakes have as many, and at least one.
+    pub io_thread_count: usize,
     /// The peer secret and the TLS configuration.
     pub security: Security,
     /// A file that lists faults to inject. It lets tests stall disks and cut links without privileges, and
@@ -172,7 +173,7 @@ impl Host for RuntimeHost {
             self.peers.flush_connections(&mut self.counters);
         }
         let started_at = (bytes.len() >= LARGE_OUTPUT_BYTES).then(read_clock);
-        let written_bytes = self.clients.write_client(connection, bytes);
+        let written_bytes = self.clients.write_client(connection, bytes, &mut self.counters);
         self.large_output_duration += started_at.map_or(Duration::ZERO, |time| read_clock() - time);
         written_bytes
     }
@@ -183,6 +184,10 @@ impl Host for RuntimeHost {
 
     fn has_unread_input(&self, connection: ConnectionId) -> bool {
         self.clients.has_unread_input(connection)
+    }
+
+    fn has_pending_input(&self) -> bool {
+        self.clients.has_pending_input()
     }
 
     fn set_client_paused(&mut self, connection: ConnectionId, is_paused: bool) {
@@ -258,6 +263,8 @@ impl Driver {
                 registry.try_clone()?,
                 security,
                 settings.max_clients,
+                settings.io_thread_count,
+                &mailbox,
             ),
             lanes: Lanes::new(storage, &mailbox, &disk_faults),
             engine: storage.engine.clone(),
@@ -275,7 +282,7 @@ impl Driver {
             mailbox,
             messages: Vec::new(),
             peer_buffers: ReadBuffers::new(PEER_READ_BYTES),
-            client_buffers: ReadBuffers::new(CLIENT_READ_BYTES),
+            client_buffers: ReadBuffers::new(clients::READ_BYTES),
             client_share: TurnShare::default(),
             host,
             loop_cpu: settings.loop_cpu,
@@ -317,6 +324,7 @@ impl Driver {
             node_deadline = node.finish_turn(&mut self.host);
             self.host.should_flush_peers_first = false;
             self.host.peers.flush_connections(&mut self.host.counters);
+            self.host.clients.submit_transfers();
             let duration = read_clock() - start_time;
             let client_duration = client_duration + std::mem::take(&mut self.host.large_output_duration);
             self.client_share.record_turn(duration.saturating_sub(client_duration), CLIENT_TIME_PER_TURN);
@@ -332,12 +340,17 @@ impl Driver {
     }
 
     fn wait_for_events(&mut self, node_deadline: Instant) -> io::Result<()> {
-        let RuntimeHost { peers, clients, ring, .. } = &mut self.host;
+        let RuntimeHost { peers, clients, ring, counters, .. } = &mut self.host;
+        clients.finish_transfers();
         let node_deadline = ring.as_ref().map_or(Instant::NEVER, WriteRing::get_deadline).min(node_deadline);
         let deadline =
             node_deadline.min(peers.get_deadline()).min(clients.get_deadline()).min(self.shutdown_deadline);
 
         let mut timeout = deadline - read_clock();
+        if !timeout.is_zero() && clients.run_waiting_transfers(&mut self.client_buffers) {
+            clients.finish_transfers();
+            timeout = Duration::ZERO;
+        }
         if !timeout.is_zero() && !self.mailbox.begin_sleep() {
             timeout = Duration::ZERO;
         }
@@ -364,6 +377,7 @@ impl Driver {
                 Source::Client(id) => clients.record_event(id, event),
             }
         }
+        clients.start_reads(counters);
         Ok(())
     }
 
@@ -378,6 +392,7 @@ impl Driver {
         for message in self.messages.drain(..) {
             match message {
                 Message::JobFinished(output) => node.handle_event(host, Event::JobFinished(output)),
+                Message::TransfersFinished => {}
                 Message::AddressResolved(link, addresses) => host.peers.dial_address(link, addresses),
                 Message::FaultsChanged(faults) => host.peers.faults = faults,
                 Message::ReportRequested(sender) => {
@@ -414,15 +429,15 @@ impl Driver {
         }
     }
 
-    /// Accepts and reads clients within the turn's budget, and returns the time until the end of the last read.
+    /// Accepts and reads clients within the turn's budget, and returns the duration of the reads.
     fn serve_clients(&mut self, node: &mut impl Node) -> Duration {
         let (host, factor) = (&mut self.host, self.client_share.get_factor());
-        let start_time = read_clock();
-        host.clients.run_timers(start_time);
+        host.clients.run_timers(read_clock());
         for _ in 0..CLIENT_ACCEPTS_PER_TURN {
             let Some((id, address)) = host.clients.accept_client(&mut host.counters) else { break };
             node.handle_event(host, Event::ClientConnected(id, &address));
         }
+        let start_time = read_clock();
         let (max_byte_count, max_duration) =
             (CLIENT_BYTES_PER_TURN * factor as usize, CLIENT_TIME_PER_TURN * factor);
         let (mut byte_count, mut duration) = (0, Duration::ZERO);

@@ -29,6 +29,7 @@ pub mod security;
 mod space;
 mod stream;
 mod system;
+mod workers;
 mod write_ring;
 
 pub use absent_engine::AbsentEngine;

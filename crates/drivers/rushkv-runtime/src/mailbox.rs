@@ -19,6 +19,8 @@ pub(crate) type NodeUpdate = Box<dyn FnOnce(&mut dyn Any, &mut dyn Host) + Send>
 /// bounds the queue.
 pub(crate) enum Message {
     JobFinished(JobOutput),
+    /// Only wakes the loop, which takes the transfers before its next poll.
+    TransfersFinished,
     AddressResolved(LinkIndex, Vec<SocketAddr>),
     FaultsChanged(NetworkFaults),
     ReportRequested(SyncSender<Report>),

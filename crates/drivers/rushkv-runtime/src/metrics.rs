@@ -54,6 +54,7 @@ pub(crate) struct Counters {
     pub log_writes: Arc<LogWriteTimer>,
     pub peer_received_bytes: u64,
     pub peer_sent_bytes: u64,
+    pub transfer_count: u64,
 }
 
 impl Default for Counters {
@@ -73,6 +74,7 @@ impl Default for Counters {
             }),
             peer_received_bytes: 0,
             peer_sent_bytes: 0,
+            transfer_count: 0,
         }
     }
 }
@@ -105,6 +107,11 @@ impl Counters {
         report.add_counter("peer_rejections", "Peer connections rejected as invalid.", peers.rejected_count);
         report.add_counter("peer_received_bytes", "Bytes read from peers.", self.peer_received_bytes);
         report.add_counter("peer_sent_bytes", "Bytes written to peers.", self.peer_sent_bytes);
+        report.add_counter(
+            "io_thread_transfers",
+            "Client reads and writes of I/O threads.",
+            self.transfer_count,
+        );
         self.turn_durations.describe_histogram(&mut report);
         self.pause_durations.describe_histogram(&mut report);
         let (events, log_writes) = (self.events.clone(), self.log_writes.clone());

@@ -24,12 +24,49 @@ const MAX_UNDECRYPTED_BYTES: usize = 20 << 10;
 pub struct ReadBuffers {
     socket_bytes: Box<[u8]>,
     plaintext: Vec<u8>,
+    stored_bytes: Vec<u8>,
 }
 
 impl ReadBuffers {
     /// Creates buffers for reads of up to `max_read_bytes`.
     pub fn new(max_read_bytes: usize) -> Self {
-        Self { socket_bytes: vec![0; max_read_bytes].into(), plaintext: Vec::new() }
+        Self { socket_bytes: vec![0; max_read_bytes].into(), plaintext: Vec::new(), stored_bytes: Vec::new() }
+    }
+
+    /// Keeps `bytes` until the next read, like the result of one.
+    pub(crate) fn store_bytes(&mut self, bytes: Vec<u8>) -> &[u8] {
+        self.stored_bytes = bytes;
+        &self.stored_bytes
+    }
+}
+
+/// What the poll events of a socket have shown.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Readiness {
+    is_readable: bool,
+    is_writable: bool,
+    /// The end of the input or an error has been signalled, and no further event will repeat that.
+    pub is_read_closed: bool,
+    pub has_failed: bool,
+}
+
+impl From<&Event> for Readiness {
+    fn from(event: &Event) -> Self {
+        Self {
+            is_readable: event.is_readable(),
+            is_writable: event.is_writable() || event.is_write_closed(),
+            is_read_closed: event.is_read_closed() || event.is_error(),
+            has_failed: event.is_error(),
+        }
+    }
+}
+
+impl Readiness {
+    pub fn merge_from(&mut self, other: Self) {
+        self.is_read_closed |= other.is_read_closed;
+        self.has_failed |= other.has_failed;
+        self.is_readable |= other.is_readable || other.is_read_closed;
+        self.is_writable |= other.is_writable;
     }
 }
 
@@ -39,11 +76,10 @@ pub struct Stream {
     tls: Option<Box<rustls::Connection>>,
     /// The ciphertext that has arrived since the last plaintext or the end of the handshake, and that `tls` may hold.
     undecrypted_bytes: usize,
-    is_readable: bool,
-    is_writable: bool,
-    /// The end of the input or an error has been signalled, and no further event will repeat that.
-    is_read_closed: bool,
-    has_failed: bool,
+    /// Copies of the state of `tls`, whose memory may be in the cache of another core.
+    is_handshaking: bool,
+    has_unsent_bytes: bool,
+    readiness: Readiness,
     is_output_finished: bool,
 }
 
@@ -65,12 +101,11 @@ impl Stream {
         tls.iter_mut().for_each(|tls| tls.set_buffer_limit(Some(TLS_SEND_BUFFER_BYTES)));
         Ok(Self {
             socket,
+            is_handshaking: tls.is_some(),
+            has_unsent_bytes: tls.as_ref().is_some_and(|tls| tls.wants_write()),
             tls,
             undecrypted_bytes: 0,
-            is_readable: false,
-            is_writable: true,
-            is_read_closed: false,
-            has_failed: false,
+            readiness: Readiness { is_writable: true, ..Readiness::default() },
             is_output_finished: false,
         })
     }
@@ -82,10 +117,16 @@ impl Stream {
 
     /// Updates the readiness from a poll event for this stream.
     pub fn record_event(&mut self, event: &Event) {
-        self.is_read_closed |= event.is_read_closed() || event.is_error();
-        self.has_failed |= event.is_error();
-        self.is_readable |= event.is_readable() || self.is_read_closed;
-        self.is_writable |= event.is_writable() || event.is_write_closed();
+        self.record_readiness(event.into());
+    }
+
+    pub(crate) fn record_readiness(&mut self, readiness: Readiness) {
+        self.readiness.merge_from(readiness);
+    }
+
+    /// Returns whether the TLS handshake is incomplete.
+    pub(crate) fn is_handshaking(&self) -> bool {
+        self.is_handshaking
     }
 
     /// Asks the kernel for the end of the input, without an event. Returns whether it has arrived.
@@ -93,29 +134,29 @@ impl Stream {
         let fd = std::os::fd::AsRawFd::as_raw_fd(self.get_socket());
         let mut entry = libc::pollfd { fd, events: libc::POLLRDHUP, revents: 0 };
         // SAFETY: The call writes only to `entry`.
-        self.is_read_closed |= unsafe { libc::poll(&mut entry, 1, 0) } > 0;
-        self.is_readable |= self.is_read_closed;
-        self.is_read_closed
+        self.readiness.is_read_closed |= unsafe { libc::poll(&mut entry, 1, 0) } > 0;
+        self.readiness.is_readable |= self.readiness.is_read_closed;
+        self.readiness.is_read_closed
     }
 
     /// Returns true if a read may return bytes or an error.
     pub fn is_readable(&self) -> bool {
-        self.is_readable
+        self.readiness.is_readable
     }
 
     /// Returns true after a reset or another error. A read may still return the end of the input instead of that error.
     pub fn has_failed(&self) -> bool {
-        self.has_failed
+        self.readiness.has_failed
     }
 
     /// Returns whether an event has shown the end of the input or an error. Bytes before it may still be unread.
     pub fn is_read_closed(&self) -> bool {
-        self.is_read_closed
+        self.readiness.is_read_closed
     }
 
     /// Returns false from a short write until the next event.
     pub fn is_writable(&self) -> bool {
-        self.is_writable
+        self.readiness.is_writable
     }
 
     /// Makes one read call and returns the plaintext, which may be empty. The end of the input is an error.
@@ -126,11 +167,12 @@ impl Stream {
             Err(error) if error.kind() == ErrorKind::WouldBlock => 0,
             Err(error) => return Err(error),
         };
-        self.is_readable =
-            byte_count == buffers.socket_bytes.len() || (self.is_read_closed && byte_count > 0);
+        self.readiness.is_readable =
+            byte_count == buffers.socket_bytes.len() || (self.readiness.is_read_closed && byte_count > 0);
         let received = &buffers.socket_bytes[..byte_count];
         let Some(tls) = &mut self.tls else { return Ok(received) };
         let result = decrypt_records(tls, received, &mut buffers.plaintext, &mut self.undecrypted_bytes);
+        (self.is_handshaking, self.has_unsent_bytes) = (tls.is_handshaking(), tls.wants_write());
         // Sends handshake messages, or the alert that explains an error.
         result.and(self.flush_tls())?;
         Ok(&buffers.plaintext)
@@ -140,17 +182,18 @@ impl Stream {
     pub fn write_bytes(&mut self, bytes: &[u8]) -> io::Result<usize> {
         let mut written_count = 0;
         self.flush_tls()?;
-        while self.is_writable && written_count < bytes.len() {
+        while self.readiness.is_writable && written_count < bytes.len() {
             let remainder = &bytes[written_count..];
             if let Some(tls) = &mut self.tls {
                 let accepted_count = tls.writer().write(remainder)?;
                 written_count += accepted_count;
+                self.has_unsent_bytes = tls.wants_write();
                 // Nothing is accepted only while the handshake is incomplete, and that ends with an event.
-                self.is_writable = accepted_count > 0;
+                self.readiness.is_writable = accepted_count > 0;
                 self.flush_tls()?;
             } else {
                 written_count += ignore_would_block(self.socket.write(remainder))?;
-                self.is_writable = written_count == bytes.len();
+                self.readiness.is_writable = written_count == bytes.len();
             }
         }
         Ok(written_count)
@@ -159,22 +202,26 @@ impl Stream {
     /// Writes the ciphertext that is waiting for space in the socket.
     pub fn flush_tls(&mut self) -> io::Result<()> {
         while let Some(tls) = &mut self.tls
-            && self.is_writable
-            && tls.wants_write()
+            && self.readiness.is_writable
+            && self.has_unsent_bytes
         {
-            self.is_writable = ignore_would_block(tls.write_tls(&mut self.socket))? > 0;
+            self.readiness.is_writable = ignore_would_block(tls.write_tls(&mut self.socket))? > 0;
+            self.has_unsent_bytes = tls.wants_write();
         }
         Ok(())
     }
 
     /// Returns true if bytes that [`Self::write_bytes`] accepted have not reached the socket.
     pub fn has_unsent_bytes(&self) -> bool {
-        self.tls.as_ref().is_some_and(|tls| tls.wants_write())
+        self.has_unsent_bytes
     }
 
     /// Ends the output once everything accepted has reached the socket. Call it again after each event.
     pub fn finish_output(&mut self) -> io::Result<()> {
-        self.tls.iter_mut().for_each(|tls| tls.send_close_notify());
+        if let Some(tls) = &mut self.tls {
+            tls.send_close_notify();
+            self.has_unsent_bytes = tls.wants_write();
+        }
         self.flush_tls()?;
         // Each shutdown raises an event, so repeating it after each event would never end.
         if self.has_unsent_bytes() || std::mem::replace(&mut self.is_output_finished, true) {

@@ -4,6 +4,7 @@ use std::collections::HashMap;
 use std::net::TcpStream;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::mpsc::{Receiver, Sender, channel};
 use std::thread::JoinHandle;
 
@@ -30,11 +31,13 @@ pub enum Observation {
     ClientClosed,
 }
 
-/// Reports its events, and echoes client bytes with backpressure. The byte `q` closes a client.
+/// Reports its events, and echoes client bytes with backpressure. The byte `q` closes a client, and `t` returns the
+/// number of turns.
 struct TestNode {
     actions: Receiver<Action>,
     observations: Sender<Observation>,
     unsent: HashMap<ConnectionId, Vec<u8>>,
+    turn_count: Arc<AtomicU64>,
 }
 
 impl TestNode {
@@ -63,6 +66,9 @@ impl Node for TestNode {
                 host.write_client(id, b"closing");
                 return host.close_client(id);
             }
+            Event::ClientData(id, b"t") => {
+                return self.echo_bytes(host, id, &self.turn_count.load(Ordering::Relaxed).to_le_bytes());
+            }
             Event::ClientData(id, bytes) => {
                 assert!(self.unsent.get(&id).is_none_or(Vec::is_empty), "a paused connection delivered data");
                 return self.echo_bytes(host, id, bytes);
@@ -74,6 +80,7 @@ impl Node for TestNode {
     }
 
     fn finish_turn(&mut self, host: &mut dyn Host) -> Instant {
+        self.turn_count.fetch_add(1, Ordering::Relaxed);
         self.actions.try_iter().for_each(|action| action(host));
         Instant::NEVER
     }
@@ -85,6 +92,7 @@ pub struct RunningNode {
     pub observations: Receiver<Observation>,
     pub handle: DriverHandle,
     actions: Sender<Action>,
+    turn_count: Arc<AtomicU64>,
     fault_file: PathBuf,
     thread: Option<JoinHandle<anyhow::Result<()>>>,
     pub directory: TempDir,
@@ -96,6 +104,14 @@ impl RunningNode {
     }
 
     pub fn start_at(peer_address: &str, security: Security, uses_io_uring: bool) -> Self {
+        Self::start_driver(peer_address, security, uses_io_uring, 2)
+    }
+
+    pub fn start_with_clients(security: Security, max_clients: usize) -> Self {
+        Self::start_driver("127.0.0.1:0", security, false, max_clients)
+    }
+
+    fn start_driver(peer_address: &str, security: Security, uses_io_uring: bool, max_clients: usize) -> Self {
         let directory = tempfile::tempdir().unwrap();
         let [peer_listener, client_listener] =
             [peer_address, "127.0.0.1:0"].map(|address| bind_listener(address.parse().unwrap()).unwrap());
@@ -106,7 +122,8 @@ impl RunningNode {
             peer_listener,
             peer_address: peer_address.clone(),
             client_listeners: vec![client_listener],
-            max_clients: 2,
+            max_clients,
+            io_thread_count: 2,
             security,
             fault_file: Some(fault_file.clone()),
             loop_cpu: None,
@@ -118,12 +135,31 @@ impl RunningNode {
             SharedStorage { disk: Arc::new(FileDisk::new(directory.path())), engine: Arc::new(AbsentEngine) };
         let driver = Driver::new(settings, &storage).unwrap();
         let ((actions, action_receiver), (observation_sender, observations)) = (channel(), channel());
-        let mut node =
-            TestNode { actions: action_receiver, observations: observation_sender, unsent: HashMap::new() };
+        let turn_count = Arc::<AtomicU64>::default();
+        let mut node = TestNode {
+            actions: action_receiver,
+            observations: observation_sender,
+            unsent: HashMap::new(),
+            turn_count: turn_count.clone(),
+        };
         let handle = driver.get_handle();
         let thread =
             Some(std::thread::spawn(move || driver.run_node(&mut node, |_, report| report.is_ready = true)));
-        Self { peer_address, client_address, observations, handle, actions, fault_file, thread, directory }
+        Self {
+            peer_address,
+            client_address,
+            observations,
+            handle,
+            actions,
+            turn_count,
+            fault_file,
+            thread,
+            directory,
+        }
+    }
+
+    pub fn get_turn_count(&self) -> u64 {
+        self.turn_count.load(Ordering::Relaxed)
     }
 
     /// Runs `action` in the node's next turn. The report request causes that turn.

@@ -1,6 +1,7 @@
 //! Tests of the real driver on loopback sockets.
 
 mod harness;
+mod io_threads;
 mod unauthenticated;
 
 use std::io::{Read, Write};

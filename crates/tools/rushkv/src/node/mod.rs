@@ -157,6 +157,7 @@ impl<'a> NodeProcess<'a> {
                 .map(|endpoint| bind_listener(endpoint.socket_address))
                 .collect::<Result<_, _>>()?,
             max_clients: rushkv_runtime::compute_max_clients(file_limit),
+            io_thread_count: 0,
             security,
             fault_file: options.fault_file.clone(),
             loop_cpu: None,
