@@ -20,11 +20,11 @@ pub trait Extension: Serialize + DeserializeOwned {
     const TAG: &'static str;
 }
 
-/// A set of encoded extensions. Those with unknown tags are kept.
+/// A set of encoded extensions, sorted by tag. Those with unknown tags are kept.
 ///
 /// The empty set has no bytes, so the set must be the last value of its frame or record.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Extensions(BTreeMap<String, ByteBuf>);
+pub struct Extensions(Vec<(String, ByteBuf)>);
 
 impl Extensions {
     /// Returns whether the set has no extension.
@@ -34,7 +34,9 @@ impl Extensions {
 
     /// Decodes the extension `T`. Returns `None` if it is absent, and an error if it is malformed.
     pub fn get<T: Extension>(&self) -> Result<Option<T>, FrameError> {
-        let Some(mut bytes) = self.0.get(T::TAG).map(|bytes| bytes.as_slice()) else { return Ok(None) };
+        let Some(mut bytes) = self.find_index(T::TAG).ok().map(|index| self.0[index].1.as_slice()) else {
+            return Ok(None);
+        };
         let value = take_value(&mut bytes).ok().filter(|_| bytes.is_empty());
         value.map(Some).ok_or(FrameError::InvalidExtension(T::TAG))
     }
@@ -43,7 +45,7 @@ impl Extensions {
     pub fn set<T: Extension>(&mut self, value: &T) {
         let mut bytes = Vec::new();
         append_value(&mut bytes, value);
-        self.0.insert(T::TAG.to_owned(), bytes.into());
+        self.insert_bytes(T::TAG, bytes.into());
     }
 
     /// Returns the set with `value`.
@@ -55,13 +57,28 @@ impl Extensions {
 
     /// Removes the extension `T`.
     pub fn remove<T: Extension>(&mut self) {
-        self.0.remove(T::TAG);
+        self.0.retain(|(tag, _)| tag != T::TAG);
     }
 
     /// Adds or replaces each extension of `other` whose tag satisfies `is_selected`.
     pub fn copy_from(&mut self, other: &Self, is_selected: impl Fn(&str) -> bool) {
         let selected = other.0.iter().filter(|(tag, _)| is_selected(tag));
-        self.0.extend(selected.map(|(tag, bytes)| (tag.clone(), bytes.clone())));
+        selected.for_each(|(tag, bytes)| self.insert_bytes(tag, bytes.clone()));
+    }
+
+    fn find_index(&self, tag: &str) -> Result<usize, usize> {
+        self.0.binary_search_by_key(&tag, |(tag, _)| tag)
+    }
+
+    fn insert_bytes(&mut self, tag: &str, bytes: ByteBuf) {
+        match self.find_index(tag) {
+            Ok(index) => self.0[index].1 = bytes,
+            Err(index) => {
+                // After a recovery, every configuration of the map has a set.
+                self.0.reserve_exact(1);
+                self.0.insert(index, (tag.to_owned(), bytes));
+            }
+        }
     }
 }
 
@@ -94,7 +111,9 @@ impl<'de> Visitor<'de> for SectionVisitor {
         match section.next_element::<u8>() {
             Err(_) | Ok(None) => Ok(Extensions::default()),
             Ok(Some(SECTION_MARKER)) => {
-                section.next_element()?.map(Extensions).ok_or_else(|| de::Error::invalid_length(1, &self))
+                let entries: BTreeMap<String, ByteBuf> =
+                    section.next_element()?.ok_or_else(|| de::Error::invalid_length(1, &self))?;
+                Ok(Extensions(entries.into_iter().collect()))
             }
             Ok(Some(byte)) => Err(de::Error::invalid_value(de::Unexpected::Unsigned(byte.into()), &self)),
         }

@@ -122,7 +122,8 @@ mod tests {
             for base_revision in 0..=revision {
                 let mut map = build_map(terms, revision);
                 assert_eq!(source.contains_point(map.get_point()), is_ancestor);
-                let result = map.apply_delta(source.build_delta(base_revision, Vec::new(), [].into_iter()));
+                let result =
+                    map.apply_delta(source.build_delta(base_revision, [].into_iter(), [].into_iter()));
                 assert_eq!(
                     (result.is_some(), map == source),
                     (is_ancestor, is_ancestor),

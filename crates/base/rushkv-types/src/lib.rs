@@ -1,5 +1,6 @@
 //! Identifiers, time, the cluster map, manager messages and the driver interface.
 
+pub mod change_log;
 pub mod control;
 pub mod driver;
 pub mod extension;
@@ -8,6 +9,7 @@ pub mod frame;
 pub mod history;
 mod ids;
 mod map;
+mod patch;
 mod prefetch;
 mod progress;
 mod random;
@@ -20,7 +22,9 @@ mod turn_share;
 
 pub use feature_version::{ClusterVersions, FeatureVersion, NodeVersions, ReleaseRefusal};
 pub use ids::{Address, ClusterId, EntryId, Epoch, Member, PartitionId, ReplicaId, StoreId, Version};
-pub use map::{ClusterMap, Configuration, MapDelta, REPLICA_COUNT, StoreInfo, StoreRecord, StoreState};
+pub use map::{
+    ClusterMap, Configuration, DeletionRevision, MapDelta, REPLICA_COUNT, StoreInfo, StoreRecord, StoreState,
+};
 pub use prefetch::prefetch_value;
 pub use progress::JobProgress;
 pub use random::Random;

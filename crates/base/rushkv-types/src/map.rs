@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use crate::extension::{Extension, Extensions};
 use crate::frame::FrameError;
 use crate::history::{AwaitedRevision, HistoryPoint, MapHistory};
+use crate::patch::Patches;
 use crate::superseded::RecoveryPoints;
 use crate::{Address, ClusterVersions, EntryId, Epoch, FeatureVersion, Member, PartitionId, StoreId};
 
@@ -93,6 +94,11 @@ impl Configuration {
         self.iter_members().filter(|member| !self.log_replicas.contains(&member.store))
     }
 
+    /// Iterates over the stores of the members, and then over the targets. It repeats those that are both.
+    pub fn iter_stores(&self) -> impl Iterator<Item = StoreId> + '_ {
+        self.iter_members().map(|member| member.store).chain(self.targets.iter().copied())
+    }
+
     /// Returns whether this configuration can be `earlier` or follow it.
     fn is_successor_of(&self, earlier: &Self) -> bool {
         self.epoch >= earlier.epoch
@@ -112,7 +118,7 @@ impl Configuration {
 pub struct ClusterMap {
     /// Increases with every change.
     pub revision: u64,
-    /// Every store that has registered.
+    /// Every store that has registered, except those that have been gone for long. See [`DeletionRevision`].
     pub stores: BTreeMap<StoreId, StoreRecord>,
     /// Configurations indexed by partition. Empty until the initial placement.
     pub partitions: Vec<Configuration>,
@@ -144,6 +150,20 @@ impl MapDelta {
     pub fn contains_point(&self, point: HistoryPoint) -> bool {
         let terms = self.extensions.get::<MapHistory>().ok().flatten().unwrap_or_default();
         point.revision <= self.revision && terms.get_point(point.revision) == point
+    }
+}
+
+/// The latest revision that has deleted store records. A delta from before it has all records that remain.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct DeletionRevision(pub u64);
+
+impl Extension for DeletionRevision {
+    const TAG: &'static str = "map-deletion";
+}
+
+impl DeletionRevision {
+    fn read_from(extensions: &Extensions) -> u64 {
+        extensions.get::<Self>().ok().flatten().unwrap_or_default().0
     }
 }
 
@@ -181,9 +201,13 @@ impl ClusterMap {
     pub fn build_delta(
         &self,
         base_revision: u64,
-        stores: Vec<StoreRecord>,
+        stores: impl Iterator<Item = StoreId>,
         partitions: impl Iterator<Item = PartitionId>,
     ) -> MapDelta {
+        let stores = match base_revision < self.get_deletion_revision() {
+            true => self.stores.values().cloned().collect(),
+            false => stores.map(|store| self.stores[&store].clone()).collect(),
+        };
         let partitions: Vec<_> =
             partitions.map(|partition| (partition, self.partitions[partition].clone())).collect();
         let extensions = self.build_extensions(
@@ -193,24 +217,9 @@ impl ClusterMap {
         MapDelta { base_revision, revision: self.revision, stores, partitions, extensions }
     }
 
-    /// Returns the delta from `base`, which is an earlier map of this history or the empty one.
-    pub fn build_delta_from(&self, base: &Self) -> MapDelta {
-        let partitions = self.iter_partition_ids().filter(|&partition| {
-            base.find_configuration(partition).is_none_or(|old| old.epoch != self.partitions[partition].epoch)
-        });
-        self.build_delta(base.revision, base.list_changed_stores(self.stores.values()), partitions)
-    }
-
-    /// Returns those of `records` that differ from this map.
-    pub fn list_changed_stores<'a>(
-        &self,
-        records: impl IntoIterator<Item = &'a StoreRecord>,
-    ) -> Vec<StoreRecord> {
-        records
-            .into_iter()
-            .filter(|&record| self.stores.get(&record.member.store) != Some(record))
-            .cloned()
-            .collect()
+    /// Returns the delta from the empty map.
+    pub fn build_whole_delta(&self) -> MapDelta {
+        self.build_delta(0, self.stores.keys().copied(), self.iter_partition_ids())
     }
 
     fn build_extensions<'a>(
@@ -237,6 +246,10 @@ impl ClusterMap {
         ClusterVersions::read_from(extensions)?;
         extensions.get::<MapHistory>()?;
         extensions.get::<AwaitedRevision>()?;
+        extensions.get::<DeletionRevision>()?;
+        if extensions.get::<Patches>()?.is_some() {
+            return Err(FrameError::InvalidExtension(Patches::TAG));
+        }
         let configurations = extensions.get::<ConfigurationExtensions>()?.unwrap_or_default().0;
         configurations.values().try_for_each(|extensions| extensions.get::<RecoveryPoints>().map(drop))?;
         Ok(configurations)
@@ -266,6 +279,11 @@ impl ClusterMap {
     /// Returns the latest [`AwaitedRevision`], or 0.
     pub fn get_awaited_revision(&self) -> u64 {
         self.extensions.get::<AwaitedRevision>().ok().flatten().unwrap_or_default().0
+    }
+
+    /// Returns the [`DeletionRevision`], or 0.
+    pub fn get_deletion_revision(&self) -> u64 {
+        DeletionRevision::read_from(&self.extensions)
     }
 
     /// Iterates over the stores whose data is not gone.
@@ -312,7 +330,7 @@ impl ClusterMap {
     }
 
     /// Returns whether `delta` leads from this map to a later one of the same history.
-    fn is_delta_applicable(&self, delta: &MapDelta) -> bool {
+    pub(crate) fn is_delta_applicable(&self, delta: &MapDelta) -> bool {
         (delta.base_revision..delta.revision).contains(&self.revision)
             && delta.contains_point(self.get_point())
     }
@@ -323,7 +341,14 @@ impl ClusterMap {
             return true;
         }
         let new_stores: BTreeSet<_> = delta.stores.iter().map(|record| record.member.store).collect();
-        let is_known = |store: StoreId| self.stores.contains_key(&store) || new_stores.contains(&store);
+        let has_deletion = self.revision < DeletionRevision::read_from(&delta.extensions);
+        let is_known =
+            |store: StoreId| !has_deletion && self.stores.contains_key(&store) || new_stores.contains(&store);
+        let is_changed =
+            |partition| delta.partitions.binary_search_by_key(&partition, |change| change.0).is_ok();
+        let lacks_store = |(partition, configuration): (PartitionId, &Configuration)| {
+            !is_changed(partition) && !configuration.iter_stores().all(is_known)
+        };
         let is_valid = |(position, (partition, next)): (usize, &(PartitionId, Configuration))| {
             let is_successor = match self.partitions.get(partition.to_index()) {
                 Some(current) => next.is_successor_of(current),
@@ -334,11 +359,12 @@ impl ClusterMap {
                 && !next.backups.is_empty()
                 && (next.recovery_epoch.max(Epoch::FIRST)..=next.epoch).contains(&next.primary_epoch)
                 && stores().enumerate().all(|(index, store)| stores().take(index).all(|other| other != store))
-                && stores().chain(next.targets.iter().copied()).all(is_known)
+                && next.iter_stores().all(is_known)
         };
         Self::decode_extensions(&delta.extensions).is_ok()
             && delta.partitions.is_sorted_by(|first, second| first.0 < second.0)
             && delta.partitions.iter().enumerate().all(is_valid)
+            && !(has_deletion && self.iter_configurations().any(lacks_store))
     }
 
     /// Applies `delta` and returns the partitions whose epoch changed. Returns `None`, and changes
@@ -348,17 +374,23 @@ impl ClusterMap {
             return None;
         }
         let mut configuration_extensions = Self::decode_extensions(&delta.extensions).ok()?;
+        if self.revision < DeletionRevision::read_from(&delta.extensions) {
+            self.stores.clear();
+        }
         self.extensions.copy_from(&delta.extensions, Self::is_map_tag);
         self.history.append_suffix(delta.extensions.get().ok().flatten().unwrap_or_default());
         self.revision = delta.revision;
         self.stores.extend(delta.stores.into_iter().map(|record| (record.member.store, record)));
-        let mut changed_partitions = Vec::new();
+        let (mut changed_partitions, partition_count) = (Vec::new(), delta.partitions.len());
         for (partition, mut configuration) in delta.partitions {
-            configuration.extensions = configuration_extensions.remove(&partition).unwrap_or_default();
+            if let Some(extensions) = configuration_extensions.remove(&partition) {
+                configuration.extensions = extensions;
+            }
             match self.partitions.get_mut(partition.to_index()) {
                 Some(current) if current.epoch == configuration.epoch => continue,
                 Some(current) => *current = configuration,
                 None => {
+                    self.partitions.reserve_exact(partition_count - self.partitions.len());
                     assert_eq!(partition.to_index(), self.partitions.len(), "map delta skips a partition");
                     self.partitions.push(configuration);
                 }

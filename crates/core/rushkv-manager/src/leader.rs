@@ -103,7 +103,7 @@ impl Leader {
         let frame = encode_server_frame(
             state,
             &settings.address,
-            ManagerReply::Map(state.build_delta(state.map.revision)),
+            ManagerReply::Map(state.map.build_delta(state.map.revision, [].into_iter(), [].into_iter())),
         );
         for record in state.map.stores.values().filter(|record| state.map.is_current(record.member)) {
             host.send_frame(&record.info.peer_address, FrameLane::Control, &frame);
@@ -130,7 +130,7 @@ impl Leader {
             health_reports: HealthReports::default(),
             history: HistoryMonitor::default(),
             lost_replies: LostReplies::new(now),
-            publisher: Publisher::default(),
+            publisher: Publisher::new(settings, state),
             supervisor,
             upgrade: UpgradeCoordinator::new(settings.max_feature_version),
             proposed_epochs: BTreeMap::new(),
@@ -184,7 +184,7 @@ impl Leader {
         if self.refuse_copy(host, state, sender, &reply_address, now) {
             return host.count_event("manager_store_copy_refused");
         }
-        self.publisher.record_revision(sender.store, &reply_address, map_revision, state.map.revision, now);
+        self.publisher.record_revision(sender.store, &reply_address, map_revision, now);
         match request {
             ManagerRequest::Heartbeat(heartbeat) => {
                 self.handle_heartbeat(host, consensus, sender, map_revision, heartbeat, now)
@@ -280,13 +280,10 @@ impl Leader {
         now: Instant,
     ) -> Instant {
         let state = consensus.get_state();
-        effects.involved_stores.iter().for_each(|store| self.publisher.prioritize_store(*store));
+        self.publisher.record_effects(effects);
         // Stores that are still waiting for the placement look unfit, and must not be repaired.
         if effects.has_placed_partitions {
             self.supervisor.postpone_runs(now + state.map.estimate_distribution_time());
-        }
-        if effects.has_unannounced_primary || effects.has_awaited_revision {
-            self.publisher.request_sweep();
         }
         // A confirmation counts once its server has the map, so the map precedes it.
         let confirmed_requests = self.confirmations.take_confirmed_requests(consensus);

@@ -1,26 +1,31 @@
-//! Pushes map deltas to servers.
+//! Pushes the changes of the map to the servers.
 //!
-//! The stores that a change involves receive it in the same turn. All others receive the accumulated
-//! changes with the reply to their next heartbeat, which costs no further packet. Clients learn of a failover
-//! from arbitrary servers, so a failover also starts a sweep over all stores, at an interval that grows with
-//! the cluster. Each turn sends a bounded amount, and stores at the same revision share one encoded frame.
+//! The stores that a change involves receive it in the same turn. A *sweep* then updates all others: promptly after a failover,
+//! of which clients learn from arbitrary servers, and otherwise within a heartbeat interval.
+//!
+//! In a large cluster, a sweep divides the servers into groups. The leader updates one *relay* in each, which updates the rest
+//! from its own [`ChangeLog`]. A burst of changes that involves most stores also goes that way. The servers' messages name their
+//! revisions, so a server that a relay has missed receives its delta directly.
 
-use std::collections::{BTreeMap, VecDeque};
-use std::ops::Range;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
+use rushkv_types::change_log::{ChangeLog, Recipients};
 use rushkv_types::control::ManagerReply;
 use rushkv_types::driver::{FrameLane, Host};
-use rushkv_types::{Address, Duration, Instant, StoreId};
+use rushkv_types::{Address, ClusterMap, Duration, FeatureVersion, Instant, PartitionId, StoreId};
 
-use crate::leader::encode_server_frame;
-use crate::state::ClusterState;
+use crate::ManagerSettings;
+use crate::leader::{HEARTBEAT_WINDOW, encode_server_frame};
+use crate::state::{ClusterState, Effects};
 
 const MAX_SUBSCRIBER_COUNT: usize = 16_384;
 /// A server that has been silent for this long receives no pushes; it catches up at its next message.
 const SUBSCRIPTION_TIMEOUT: Duration = Duration::from_secs(1);
 
+/// The interval between prompt sweeps, and between the others.
 const MIN_SWEEP_INTERVAL: Duration = Duration::from_millis(2);
-const SWEEP_INTERVAL_PER_SUBSCRIBER: Duration = Duration::from_micros(50);
+const SWEEP_INTERVAL_PER_SUBSCRIBER: Duration = Duration::from_micros(25);
+const MAX_SWEEP_INTERVAL: Duration = Duration::from_millis(200);
 const MAX_FRAMES_PER_TURN: usize = 64;
 /// The assumed speed of the leader's link, 64 MB/s. Large maps are sent no faster, so they do not queue in
 /// front of heartbeat replies and Raft messages, and are not mistaken for lost and sent again.
@@ -29,37 +34,27 @@ const MAX_LINK_BACKLOG: Duration = Duration::from_millis(16);
 /// The pause after a turn that reached its bound.
 const TURN_PAUSE: Duration = Duration::from_micros(500);
 
-/// A delta is sent again when the server still lacks it after this time, plus the time for its bytes.
+/// The bytes per period that involved stores receive directly although relays exist. They suffice for several failed servers.
+const DIRECT_BYTES_PER_PERIOD: usize = 256 << 10;
+const DIRECT_PERIOD: Duration = Duration::from_secs(1);
+/// A relay that has missed a server is avoided for this long.
+const RELAY_EXCLUSION_PERIOD: Duration = Duration::from_secs(5);
+
+/// A delta is sent again when the server still lacks it after this time per hop, plus the time for its bytes.
 const RESEND_TIMEOUT: Duration = Duration::from_millis(20);
 const RESEND_TIMEOUT_PER_KIB: Duration = Duration::from_micros(250);
 
-/// An urgent delta starts at the revision that the server has confirmed, if that is at most this old. It
+/// A relay sends to one server after the other, but this much faster than [`RESEND_TIMEOUT_PER_KIB`] allows for one.
+const RELAY_SPEEDUP: usize = 8;
+
+/// A direct delta starts at the revision that the server has confirmed, if that is at most this old. It
 /// then applies even if an earlier delta was lost.
 const MAX_REPEATED_REVISION_COUNT: u64 = 64;
 
 /// A store that has lost this many deltas in a row may receive nothing. The time for a delta's bytes doubles as often.
 const MAX_LOSS_COUNT: u32 = 2;
 
-/// A frame of this size takes so long to encode that it is also sent at later revisions, with a second delta.
-const MIN_LARGE_FRAME_BYTES: usize = 64 << 10;
-const LARGE_FRAME_LIFETIME: Duration = Duration::from_millis(500);
-
-struct LargeFrame {
-    revisions: Range<u64>,
-    partition_count: usize,
-    expires_at: Instant,
-    bytes: Vec<u8>,
-}
-
-impl LargeFrame {
-    /// Returns whether the frame applies at `base`, and most of its partitions are both needed there and still current.
-    fn is_useful(&self, state: &ClusterState, base: u64) -> bool {
-        self.revisions.contains(&base)
-            && 4 * (state.count_changed_partitions(base) - state.count_changed_partitions(self.revisions.end))
-                > 3 * self.partition_count
-    }
-}
-
+#[derive(Default)]
 struct Subscriber {
     address: Address,
     heard_at: Instant,
@@ -67,71 +62,129 @@ struct Subscriber {
     sent_revision: u64,
     /// The oldest unconfirmed delta's revision, and the time at which it counts as lost.
     outstanding: Option<(u64, Instant)>,
-    /// The deltas that have timed out since the server last confirmed one.
+    /// The relay of an unconfirmed delta.
+    relay: Option<StoreId>,
+    /// The direct deltas that have timed out since the server last confirmed one.
     loss_count: u32,
+    /// The next delta replaces a lost one, and is sent directly.
+    needs_resend: bool,
     is_urgent: bool,
+    /// The server is no relay before this time, if another can be.
+    excluded_until: Instant,
 }
 
-/// The servers' revisions and the queues of those that lag.
-#[derive(Default)]
+impl Subscriber {
+    fn is_lagging(&self, revision: u64, now: Instant) -> bool {
+        self.sent_revision < revision && now - self.heard_at < SUBSCRIPTION_TIMEOUT
+    }
+
+    /// Returns whether a delta from the confirmed revision repeats little. The initial placement is one large revision.
+    fn is_repetition_small(&self, now: Instant) -> bool {
+        self.outstanding.is_none_or(|(_, lost_at)| lost_at - now <= 3 * RESEND_TIMEOUT)
+            && self.sent_revision - self.confirmed_revision <= MAX_REPEATED_REVISION_COUNT
+    }
+
+    fn choose_base(&self, now: Instant) -> u64 {
+        if self.is_repetition_small(now) { self.confirmed_revision } else { self.sent_revision }
+    }
+
+    /// Records that the delta to `revision` is on its way through `relay`, and needs the time of `byte_count` bytes.
+    fn record_delta(&mut self, revision: u64, relay: Option<StoreId>, byte_count: usize, now: Instant) {
+        let transfer_time = RESEND_TIMEOUT_PER_KIB * (byte_count >> 10) as u32 * (1 << self.loss_count);
+        let lost_at = now + RESEND_TIMEOUT * (1 + u32::from(relay.is_some())) + transfer_time;
+        let (expected, earlier_lost_at) = self.outstanding.unwrap_or((revision, lost_at));
+        self.outstanding =
+            Some((expected, if transfer_time > RESEND_TIMEOUT { lost_at } else { earlier_lost_at }));
+        (self.sent_revision, self.relay, self.needs_resend) = (revision, relay.or(self.relay), false);
+    }
+}
+
+/// The published map, the servers' revisions, and the queues of those that lag.
 pub struct Publisher {
+    /// It follows the state whenever a delta is sent, so that the changes in between share one patch.
+    map: ClusterMap,
+    changes: ChangeLog,
+    changed_stores: BTreeSet<StoreId>,
+    changed_partitions: BTreeSet<PartitionId>,
+    /// The frames that lead to `map`, by base revision. Emptied when the queues are.
+    cached_frames: BTreeMap<u64, Vec<u8>>,
+
     subscribers: BTreeMap<StoreId, Subscriber>,
+    max_direct_server_count: usize,
     urgent_queue: VecDeque<StoreId>,
-    sweep_queue: VecDeque<StoreId>,
-    needs_sweep: bool,
-    next_sweep_at: Instant,
+    /// The groups that the current sweep has not reached.
+    sweep_queue: VecDeque<Vec<StoreId>>,
+    needs_prompt_sweep: bool,
+    /// The revision and the time at the start of the latest sweep.
+    last_sweep: (u64, Instant),
+    /// The bytes that remain of [`DIRECT_BYTES_PER_PERIOD`], and the end of the period.
+    direct_budget: (usize, Instant),
     /// When the frames sent so far will have left the link.
     link_idle_at: Instant,
-    /// The frames that lead to `cached_revision`, by base revision. Emptied when the queues are.
-    cached_frames: BTreeMap<u64, Vec<u8>>,
-    cached_revision: u64,
-    large_frame: Option<LargeFrame>,
 }
 
 impl Publisher {
+    /// Creates the publisher of a leader whose term starts with `state`.
+    pub fn new(settings: &ManagerSettings, state: &ClusterState) -> Self {
+        Self {
+            map: state.map.clone(),
+            changes: state.create_change_log(),
+            changed_stores: BTreeSet::new(),
+            changed_partitions: BTreeSet::new(),
+            cached_frames: BTreeMap::new(),
+            subscribers: BTreeMap::new(),
+            max_direct_server_count: settings.max_direct_server_count,
+            urgent_queue: VecDeque::new(),
+            sweep_queue: VecDeque::new(),
+            needs_prompt_sweep: false,
+            last_sweep: (state.map.revision, Instant::ZERO),
+            direct_budget: (0, Instant::ZERO),
+            link_idle_at: Instant::ZERO,
+        }
+    }
+
+    /// Records what the commands of this turn have changed.
+    pub fn record_effects(&mut self, effects: &Effects) {
+        self.changed_stores.extend(&effects.changed_stores);
+        self.changed_partitions.extend(&effects.changed_partitions);
+        effects.involved_stores.iter().for_each(|store| self.prioritize_store(*store));
+        self.needs_prompt_sweep |= effects.has_unannounced_primary || effects.has_awaited_revision;
+    }
+
     /// Records that the server at `address` has the map at `revision`.
-    pub fn record_revision(
-        &mut self,
-        store: StoreId,
-        address: &str,
-        revision: u64,
-        latest_revision: u64,
-        now: Instant,
-    ) {
+    pub fn record_revision(&mut self, store: StoreId, address: &str, revision: u64, now: Instant) {
         if self.subscribers.len() >= MAX_SUBSCRIBER_COUNT && !self.subscribers.contains_key(&store) {
             self.subscribers.retain(|_, subscriber| now - subscriber.heard_at < SUBSCRIPTION_TIMEOUT);
             return;
         }
-        let subscriber = self.subscribers.entry(store).or_insert_with(|| Subscriber {
-            address: address.to_owned(),
-            heard_at: now,
-            confirmed_revision: revision,
-            sent_revision: revision,
-            outstanding: None,
-            loss_count: 0,
-            is_urgent: false,
-        });
+        let subscriber = self.subscribers.entry(store).or_default();
         address.clone_into(&mut subscriber.address);
         subscriber.heard_at = now;
         subscriber.confirmed_revision = revision;
         subscriber.sent_revision = subscriber.sent_revision.max(revision);
+        let mut failed_relay = None;
         match subscriber.outstanding {
             Some((expected, lost_at)) if revision < expected && now < lost_at => return,
             // Later deltas may be in flight; the next message shows whether they arrived.
             Some((expected, lost_at)) if revision >= expected => {
                 subscriber.loss_count = 0;
                 subscriber.outstanding = (revision < subscriber.sent_revision)
-                    .then(|| (subscriber.sent_revision, lost_at.max(now + RESEND_TIMEOUT)));
+                    .then(|| (subscriber.sent_revision, lost_at.max(now + 2 * RESEND_TIMEOUT)));
+                subscriber.relay.take_if(|_| revision >= subscriber.sent_revision);
             }
             outstanding => {
-                subscriber.loss_count =
-                    MAX_LOSS_COUNT.min(subscriber.loss_count + u32::from(outstanding.is_some()));
-                subscriber.sent_revision = revision;
-                subscriber.outstanding = None;
+                failed_relay = subscriber.relay.take();
+                let is_direct_loss = outstanding.is_some() && failed_relay.is_none();
+                subscriber.loss_count = MAX_LOSS_COUNT.min(subscriber.loss_count + u32::from(is_direct_loss));
+                subscriber.needs_resend |= outstanding.is_some();
+                (subscriber.sent_revision, subscriber.outstanding) = (revision, None);
             }
         }
-        if subscriber.sent_revision < latest_revision {
+        if subscriber.needs_resend || subscriber.sent_revision < self.last_sweep.0 {
             self.prioritize_store(store);
+        }
+        if let Some(relay) = failed_relay.and_then(|relay| self.subscribers.get_mut(&relay)) {
+            relay.excluded_until = now + RELAY_EXCLUSION_PERIOD;
         }
     }
 
@@ -147,11 +200,6 @@ impl Publisher {
         {
             self.urgent_queue.push_back(store);
         }
-    }
-
-    /// Sends all stores the latest map without waiting for their heartbeats.
-    pub fn request_sweep(&mut self) {
-        self.needs_sweep = true;
     }
 
     /// Returns whether a running server has not registered yet.
@@ -172,68 +220,169 @@ impl Publisher {
         if self.link_idle_at > now + MAX_LINK_BACKLOG {
             return now + (self.link_idle_at - now - MAX_LINK_BACKLOG);
         }
-        let revision = state.map.revision;
-        if self.cached_revision != revision {
-            self.cached_revision = revision;
+        if now >= self.direct_budget.1 {
+            self.direct_budget = (DIRECT_BYTES_PER_PERIOD, now + DIRECT_PERIOD);
+        }
+        let mut frame_count = 0;
+        while frame_count < MAX_FRAMES_PER_TURN && self.link_idle_at <= now + MAX_LINK_BACKLOG {
+            let byte_count = if let Some(store) = self.urgent_queue.pop_front() {
+                self.update_urgent_store(host, state, own_address, store, now)
+            } else if let Some(group) = self.sweep_queue.pop_front() {
+                self.update_group(host, state, own_address, group, now)
+            } else if now >= self.get_sweep_time(state) {
+                (self.needs_prompt_sweep, self.last_sweep) = (false, (state.map.revision, now));
+                self.sweep_queue = self.list_groups(state);
+                0
+            } else {
+                self.cached_frames.clear();
+                return self.get_sweep_time(state);
+            };
+            if byte_count > 0 {
+                frame_count += 1;
+                self.link_idle_at = self.link_idle_at.max(now) + SEND_TIME_PER_BYTE * byte_count as u32;
+            }
+        }
+        now + TURN_PAUSE
+    }
+
+    fn get_sweep_time(&self, state: &ClusterState) -> Instant {
+        let (revision, time) = self.last_sweep;
+        match self.needs_prompt_sweep {
+            true => {
+                time + MIN_SWEEP_INTERVAL.max(SWEEP_INTERVAL_PER_SUBSCRIBER * self.subscribers.len() as u32)
+            }
+            false if revision < state.map.revision => time + MAX_SWEEP_INTERVAL,
+            false => Instant::NEVER,
+        }
+    }
+
+    fn has_relays(&self, state: &ClusterState) -> bool {
+        self.subscribers.len() > self.max_direct_server_count
+            && state.get_feature_version() >= FeatureVersion::V1
+    }
+
+    /// Divides the subscribers into groups. Silent ones count too, so that a failure does not change the relays' connections.
+    fn list_groups(&self, state: &ClusterState) -> VecDeque<Vec<StoreId>> {
+        let stores: Vec<_> = self.subscribers.keys().copied().collect();
+        let group_size = if self.has_relays(state) { stores.len().isqrt() + 1 } else { 1 };
+        stores.chunks(group_size).map(<[_]>::to_vec).collect()
+    }
+
+    /// Returns the first working store of `group` that needs only patches, and has not failed as a relay.
+    fn choose_relay(&self, group: &[StoreId], now: Instant) -> Option<StoreId> {
+        let rank_store = |store: &StoreId| {
+            let subscriber = self.subscribers.get(store)?;
+            let (silence, base) = (now - subscriber.heard_at, subscriber.sent_revision);
+            let needs_records = base < self.map.revision && !self.changes.has_patches_from(base);
+            let is_unreliable =
+                silence >= HEARTBEAT_WINDOW || subscriber.needs_resend || subscriber.loss_count > 0;
+            (silence < SUBSCRIPTION_TIMEOUT).then_some((
+                is_unreliable,
+                now < subscriber.excluded_until,
+                needs_records,
+                *store,
+            ))
+        };
+        group.iter().filter_map(rank_store).min().map(|rank| rank.3)
+    }
+
+    /// Makes `self.map` equal to that of `state`.
+    fn publish_changes(&mut self, state: &ClusterState) {
+        if self.map.revision < state.map.revision {
+            let mut stores = Vec::from_iter(std::mem::take(&mut self.changed_stores));
+            stores.retain(|store| state.map.stores.contains_key(store));
+            let partitions = Vec::from_iter(std::mem::take(&mut self.changed_partitions));
+            self.changes.copy_changes(&mut self.map, &state.map, &stores, &partitions);
             self.cached_frames.clear();
         }
-        if self.needs_sweep && self.sweep_queue.is_empty() && now >= self.next_sweep_at {
-            self.needs_sweep = false;
-            self.next_sweep_at =
-                now + MIN_SWEEP_INTERVAL.max(SWEEP_INTERVAL_PER_SUBSCRIBER * self.subscribers.len() as u32);
-            self.sweep_queue.extend(self.subscribers.keys());
+    }
+
+    /// Updates `store` or leaves it to a prompt sweep, and returns the number of bytes sent.
+    fn update_urgent_store(
+        &mut self,
+        host: &mut dyn Host,
+        state: &ClusterState,
+        own_address: &str,
+        store: StoreId,
+        now: Instant,
+    ) -> usize {
+        let has_relays = self.has_relays(state);
+        let Some(subscriber) = self.subscribers.get_mut(&store) else { return 0 };
+        subscriber.is_urgent = false;
+        if !subscriber.is_lagging(state.map.revision, now) {
+            return 0;
         }
-        self.large_frame.take_if(|frame| now >= frame.expires_at);
-        let mut frame_count = 0;
-        while let Some(store) = self.urgent_queue.pop_front().or_else(|| self.sweep_queue.pop_front()) {
-            let Some(subscriber) = self.subscribers.get_mut(&store) else { continue };
-            let is_urgent = std::mem::take(&mut subscriber.is_urgent);
-            if subscriber.sent_revision >= revision || now - subscriber.heard_at >= SUBSCRIPTION_TIMEOUT {
-                continue;
-            }
-            // The initial placement is one revision, and too large to repeat.
-            let is_repeatable = subscriber
-                .outstanding
-                .is_none_or(|(_, lost_at)| lost_at - now <= 2 * RESEND_TIMEOUT)
-                && subscriber.sent_revision - subscriber.confirmed_revision <= MAX_REPEATED_REVISION_COUNT;
-            let mut base = if is_urgent && is_repeatable {
-                subscriber.confirmed_revision
-            } else {
-                subscriber.sent_revision
-            };
-            let mut sent_bytes = 0;
-            if let Some(frame) = self.large_frame.as_ref().filter(|frame| frame.is_useful(state, base)) {
-                host.send_frame(&subscriber.address, FrameLane::Control, &frame.bytes);
-                (base, sent_bytes) = (frame.revisions.end, frame.bytes.len());
-            }
-            let frame = self.cached_frames.entry(base).or_insert_with(|| {
-                let delta = state.build_delta(base);
-                let partition_count = delta.partitions.len();
-                let bytes = encode_server_frame(state, own_address, ManagerReply::Map(delta));
-                if bytes.len() >= MIN_LARGE_FRAME_BYTES && sent_bytes == 0 {
-                    host.count_event("manager_large_map_encoded");
-                    let (revisions, expires_at) = (base..revision, now + LARGE_FRAME_LIFETIME);
-                    self.large_frame =
-                        Some(LargeFrame { revisions, partition_count, expires_at, bytes: bytes.clone() });
-                }
-                bytes
-            });
-            host.send_frame(&subscriber.address, FrameLane::Control, frame);
-            sent_bytes += frame.len();
-            let transfer_time = RESEND_TIMEOUT_PER_KIB * (sent_bytes >> 10) as u32;
-            let lost_at = now + RESEND_TIMEOUT + transfer_time * (1 << subscriber.loss_count);
-            let (expected, earlier_lost_at) = subscriber.outstanding.unwrap_or((revision, lost_at));
-            let is_large = lost_at - now > 2 * RESEND_TIMEOUT;
-            subscriber.outstanding = Some((expected, if is_large { lost_at } else { earlier_lost_at }));
-            subscriber.sent_revision = revision;
-            frame_count += 1;
-            self.link_idle_at = self.link_idle_at.max(now) + SEND_TIME_PER_BYTE * sent_bytes as u32;
-            if frame_count >= MAX_FRAMES_PER_TURN || self.link_idle_at > now + MAX_LINK_BACKLOG {
-                return now + TURN_PAUSE;
-            }
+        // A direct delta would arrive before the relayed one that it continues.
+        let would_overtake = subscriber.relay.is_some() && !subscriber.is_repetition_small(now);
+        if has_relays && !subscriber.needs_resend && (self.direct_budget.0 == 0 || would_overtake) {
+            self.needs_prompt_sweep = true;
+            return 0;
         }
-        self.cached_frames.clear();
-        if self.needs_sweep { self.next_sweep_at } else { Instant::NEVER }
+        let byte_count = self.send_delta(host, state, own_address, store, now);
+        self.direct_budget.0 = self.direct_budget.0.saturating_sub(byte_count);
+        byte_count
+    }
+
+    fn send_delta(
+        &mut self,
+        host: &mut dyn Host,
+        state: &ClusterState,
+        own_address: &str,
+        store: StoreId,
+        now: Instant,
+    ) -> usize {
+        self.publish_changes(state);
+        let subscriber = self.subscribers.get_mut(&store).expect("the caller has found the subscriber");
+        let frame = self.cached_frames.entry(subscriber.choose_base(now)).or_insert_with_key(|&base| {
+            encode_server_frame(
+                state,
+                own_address,
+                ManagerReply::Map(self.changes.build_delta(&self.map, base)),
+            )
+        });
+        host.send_frame(&subscriber.address, FrameLane::Control, frame);
+        subscriber.record_delta(self.map.revision, None, frame.len(), now);
+        frame.len()
+    }
+
+    /// Updates the lagging stores of `group`, and returns the number of bytes sent.
+    fn update_group(
+        &mut self,
+        host: &mut dyn Host,
+        state: &ClusterState,
+        own_address: &str,
+        group: Vec<StoreId>,
+        now: Instant,
+    ) -> usize {
+        let revision = state.map.revision;
+        let is_lagging = |store: &StoreId| {
+            self.subscribers.get(store).is_some_and(|subscriber| subscriber.is_lagging(revision, now))
+        };
+        let lagging_stores: Vec<_> = group.iter().copied().filter(is_lagging).collect();
+        match lagging_stores[..] {
+            [] => return 0,
+            [store] => return self.send_delta(host, state, own_address, store, now),
+            _ => self.publish_changes(state),
+        }
+        let relay = self.choose_relay(&group, now).expect("a lagging store is not silent");
+        let mut delta =
+            self.changes.build_delta(&self.map, self.subscribers[&relay].choose_base(now).min(revision));
+        let mut recipients = Recipients::default();
+        let mut queued_bytes = 0;
+        for store in lagging_stores.into_iter().filter(|&store| store != relay) {
+            let subscriber = self.subscribers.get_mut(&store).expect("a lagging store has subscribed");
+            recipients.0.push((subscriber.address.clone(), subscriber.sent_revision));
+            queued_bytes += self.changes.estimate_delta_bytes(&self.map, subscriber.sent_revision);
+            subscriber.record_delta(revision, Some(relay), queued_bytes / RELAY_SPEEDUP, now);
+        }
+        delta.extensions.set(&recipients);
+        let frame = encode_server_frame(state, own_address, ManagerReply::Map(delta));
+        let subscriber = self.subscribers.get_mut(&relay).expect("a relay has subscribed");
+        host.send_frame(&subscriber.address, FrameLane::Control, &frame);
+        if subscriber.sent_revision < revision {
+            subscriber.record_delta(revision, None, frame.len(), now);
+        }
+        frame.len()
     }
 }
 
@@ -243,9 +392,11 @@ mod tests {
 
     #[test]
     fn store_that_waits_in_the_queue_has_lost_no_delta() {
-        let (mut publisher, store) = (Publisher::default(), StoreId(1));
+        let mut state = ClusterState::default();
+        state.map.revision = 2;
+        let (mut publisher, store) = (Publisher::new(&ManagerSettings::default(), &state), StoreId(1));
         for seconds in 0..10 {
-            publisher.record_revision(store, "server", 1, 2, Instant::ZERO + Duration::from_secs(seconds));
+            publisher.record_revision(store, "server", 1, Instant::ZERO + Duration::from_secs(seconds));
         }
         assert!(!publisher.has_lost_deltas(store));
     }

@@ -20,6 +20,8 @@ pub struct ManagerSettings {
     pub stability_period: Duration,
     /// The usual number of servers in a placement group, at least 3.
     pub placement_group_size: usize,
+    /// The largest number of servers that the leader updates without relays.
+    pub max_direct_server_count: usize,
     /// The number of log bytes after which the state file is rewritten and the log is trimmed.
     pub checkpoint_bytes: usize,
     /// The number of applied Raft entries kept for lagging followers.
@@ -49,6 +51,7 @@ impl Default for ManagerSettings {
             replacement_timeout: Duration::from_secs(60),
             stability_period: Duration::from_secs(2),
             placement_group_size: rushkv_placement::DEFAULT_GROUP_SIZE,
+            max_direct_server_count: 32,
             checkpoint_bytes: 4 << 20,
             retained_entry_count: 1024,
             log: LogSettings { segment_bytes: 2 << 20, max_spare_segments: 4, ..LogSettings::default() },

@@ -125,12 +125,7 @@ pub enum Notification {
     /// The partition's route, its capacity for writes or the outcome of an earlier write may have changed.
     RouteChanged(PartitionId),
     /// The map changed.
-    MapChanged {
-        /// The partitions that have a new epoch.
-        partitions: Vec<PartitionId>,
-        /// Whether any store record changed.
-        has_store_changes: bool,
-    },
+    MapChanged(rushkv_types::change_log::MapChange),
     /// The answer to [`crate::Replicator::send_admin_request`].
     AdminReply {
         /// The id that the call returned.

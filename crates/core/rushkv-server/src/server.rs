@@ -354,10 +354,11 @@ impl Server {
                 self.waiting.wake_partition(partition);
                 self.delete_expired_keys(partition);
             }
-            Notification::MapChanged { partitions, .. } => {
-                self.monitor.reconfigurations.record_map(&self.replicator, &partitions, self.now);
+            Notification::MapChanged(change) => {
+                let partitions = &change.partitions;
+                self.monitor.reconfigurations.record_map(&self.replicator, partitions, self.now);
                 partitions.iter().for_each(|&partition| self.waiting.wake_partition(partition));
-                self.publish_routes();
+                self.publish_routes(&change);
                 if !partitions.is_empty() {
                     self.publish_members(self.clients.subscribers.clone(), partitions.iter().copied());
                 }

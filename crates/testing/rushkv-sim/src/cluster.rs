@@ -224,6 +224,9 @@ impl Cluster {
         let mut defaults = ManagerSettings::new(address, managers);
         defaults.placement_group_size =
             self.tuning.placement_group_size.unwrap_or(defaults.placement_group_size);
+        if self.tuning.has_map_relays {
+            defaults.max_direct_server_count = 0;
+        }
         if self.padding.is_some() {
             return defaults;
         }

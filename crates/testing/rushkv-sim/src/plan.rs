@@ -122,6 +122,9 @@ pub struct Tuning {
     /// Replaces the default size of the placement groups.
     #[serde(default)]
     pub placement_group_size: Option<usize>,
+    /// Makes the manager leader spread the map through relays, as it does by default only in a large cluster.
+    #[serde(default)]
+    pub has_map_relays: bool,
 }
 
 impl Tuning {

@@ -60,6 +60,12 @@ pub enum Scenario {
     #[value(name = "fleet-1000")]
     #[serde(rename = "fleet-1000")]
     Fleet1000,
+    /// The same with 3,000 servers.
+    #[value(name = "fleet-3000")]
+    #[serde(rename = "fleet-3000")]
+    Fleet3000,
+    /// 1,000 servers with 16,384 partitions and all managers lose power, and start at the same moment.
+    FullRestart,
 }
 
 /// The size of a fleet scenario.
@@ -89,11 +95,14 @@ pub struct FleetOptions {
     #[arg(long, value_name = "SECONDS", value_parser = clap::value_parser!(u64).range(1..=3_600))]
     pub duration: Option<u64>,
     /// Replaces the number of servers of a fleet scenario.
-    #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u16).range(6..=1_000))]
+    #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u16).range(6..=3_000))]
     pub servers: Option<u16>,
     /// Replaces the number of servers on each host of a fleet scenario.
     #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u8).range(1..))]
     pub servers_per_host: Option<u8>,
+    /// Replaces the number of load clients of a fleet scenario.
+    #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u16).range(1..=5_000))]
+    pub clients: Option<u16>,
     /// Replaces the number of partitions of a fleet scenario.
     #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u32).range(1..=16_384))]
     pub partitions: Option<u32>,
@@ -115,6 +124,7 @@ impl FleetOptions {
             self.duration.map(|duration| format!(" --duration {duration}")),
             self.servers.map(|count| format!(" --servers {count}")),
             self.servers_per_host.map(|count| format!(" --servers-per-host {count}")),
+            self.clients.map(|count| format!(" --clients {count}")),
             self.partitions.map(|count| format!(" --partitions {count}")),
         ];
         arguments.into_iter().flatten().collect()
@@ -129,7 +139,10 @@ impl Scenario {
             (Self::OutageSwarm, _) => return crate::swarm::draw_outage_plan(seed),
             (Self::TimeoutSwarm, _) => return crate::swarm::draw_timeout_plan(seed),
             (Self::Fleet1000, FleetSize::Full) => (5, 1_000, 16_384, 850_000, 1_500_000_000),
-            (Self::Fleet1000, FleetSize::Small) => (5, 40, 640, 24_000, 150_000_000),
+            (Self::Fleet3000, FleetSize::Full) => (5, 3_000, 16_384, 850_000, 1_500_000_000),
+            (Self::FullRestart, FleetSize::Full) => (5, 1_000, 16_384, 85_000, 1_500_000_000),
+            (Self::FullRestart, FleetSize::Small) => (5, 100, 683, 24_000, 150_000_000),
+            (Self::Fleet1000 | Self::Fleet3000, FleetSize::Small) => (5, 40, 640, 24_000, 150_000_000),
             (Self::PartitionCopy, FleetSize::Small) => (3, 12, 96, 24_000, 500_000_000),
             // At the peak rate, 30 minutes take hours to simulate.
             (Self::Endurance, FleetSize::Full) => (5, 300, 2_048, 21_250, 1_500_000_000),
@@ -178,7 +191,9 @@ impl Scenario {
                 size: options.size,
                 rate_ops_per_s: options.rate.unwrap_or(rate),
                 duration_s: options.duration,
-                client_count: options.hardware.count_clients(server_count),
+                client_count: options
+                    .clients
+                    .map_or(options.hardware.count_clients(server_count), usize::from),
                 joining_server_count,
                 padding: Padding { replica_bytes, scale },
             }),

@@ -105,6 +105,7 @@ pub fn draw_plan(seed: u64) -> Plan {
         faults: Vec::new(),
         outages: Vec::new(),
     };
+    plan.tuning.has_map_relays = seed % 3 == 1;
     // From six servers on, such groups split, and dissolve when a server is removed.
     plan.tuning.placement_group_size = [None, Some(3), Some(3), Some(4)][(seed / 32 % 4) as usize];
     if random.draw_chance(1, 16) {
@@ -277,6 +278,7 @@ fn draw_tuning(random: &mut Random) -> Tuning {
         manager_checkpoint_bytes: draw_magnitude(random, 256, 64 << 10) as usize,
         manager_retained_entry_count: choose_value(random, &[1, 4, 1_024]),
         placement_group_size: None,
+        has_map_relays: false,
     }
 }
 

@@ -33,9 +33,7 @@ fn messages_keep_their_encoding() {
 fn extensions_of_a_map_follow_the_old_encoding_and_reach_the_receiver() {
     samples::assert_samples_match("WholeMap", |mut bytes| {
         let old_map: ClusterMap = take_value(&mut bytes).unwrap();
-        let build_delta = |map: &ClusterMap| {
-            map.build_delta(0, map.stores.values().cloned().collect(), map.iter_partition_ids())
-        };
+        let build_delta = |map: &ClusterMap| map.build_whole_delta();
         let mut map = old_map.clone();
         ClusterVersions { prepared: FeatureVersion::V1, active: FeatureVersion::V1 }
             .write_to(&mut map.extensions);

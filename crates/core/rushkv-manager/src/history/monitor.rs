@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use rushkv_types::control::{ManagerReply, ManagerRequest, ToManager};
 use rushkv_types::driver::{FrameLane, Host};
+use rushkv_types::extension::Extensions;
 use rushkv_types::history::HistoryPoint;
 use rushkv_types::{Address, Duration, Instant, Member, StoreId};
 
@@ -58,12 +59,16 @@ impl HistoryMonitor {
             return true;
         }
         let Some(report) = find_report(message) else {
+            let contains_point = |extensions: &Extensions| {
+                extensions.get().is_ok_and(|point| point.is_none_or(|point| state.map.contains_point(point)))
+            };
             return match &message.request {
                 ManagerRequest::Admin { .. } => true,
                 ManagerRequest::Confirmation { extensions, .. } => {
-                    let point = extensions.get();
-                    point.is_ok_and(|point| point.is_none_or(|point| state.map.contains_point(point)))
-                        && !state.may_be_replaced(message.sender)
+                    contains_point(extensions) && !state.may_be_replaced(message.sender)
+                }
+                ManagerRequest::Register { extensions, .. } => {
+                    contains_point(extensions) && !self.forks.contains_key(&store)
                 }
                 _ => !self.forks.contains_key(&store),
             };

@@ -46,6 +46,7 @@ impl ClusterState {
             self.map.partitions.push(configuration);
         }
         effects.has_placed_partitions = true;
+        effects.changed_partitions.extend(self.map.iter_partition_ids());
         let description = format!("placed {} partitions", self.map.partitions.len());
         self.events.record_event(description, None, effects);
     }
@@ -261,6 +262,7 @@ impl ClusterState {
         self.map.revision += 1;
         self.partition_revisions[partition] = self.map.revision;
         self.map.partitions[partition] = next;
+        effects.changed_partitions.push(partition);
     }
 
     /// Orders the backups so that the first is the full, verified target that succeeds this primary in the fewest

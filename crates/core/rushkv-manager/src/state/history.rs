@@ -34,11 +34,12 @@ impl Extension for HistoryState {
 }
 
 impl ClusterState {
-    pub(super) fn start_term(&mut self, term_id: u64) {
+    pub(super) fn start_term(&mut self, term_id: u64, effects: &mut Effects) {
         self.history.term_id = term_id;
         // After an upgrade, this change makes the servers store the map.
         if self.map.history.is_empty() && !self.map.stores.is_empty() {
             self.map.revision += 1;
+            self.announce_revision(self.map.revision, effects);
         }
     }
 

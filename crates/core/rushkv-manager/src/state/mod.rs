@@ -20,11 +20,12 @@ mod witnesses;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use rushkv_placement::{GroupAssignment, Move};
+use rushkv_types::change_log::ChangeLog;
 use rushkv_types::control::Proposal;
 use rushkv_types::extension::Extensions;
 use rushkv_types::{
-    Address, ClusterId, ClusterMap, EntryId, Epoch, FeatureVersion, MapDelta, Member, PartitionId, StoreId,
-    StoreInfo, StoreState, WallTime,
+    Address, ClusterId, ClusterMap, EntryId, Epoch, FeatureVersion, Member, PartitionId, StoreId, StoreInfo,
+    StoreState, WallTime,
 };
 use serde::{Deserialize, Serialize};
 
@@ -160,6 +161,9 @@ pub enum Command {
 pub struct Effects {
     /// Stores that need the new map at once, in priority order. May contain duplicates.
     pub involved_stores: Vec<StoreId>,
+    /// The records of the map that have changed. They may contain duplicates.
+    pub changed_stores: Vec<StoreId>,
+    pub changed_partitions: Vec<PartitionId>,
     /// A partition has a new primary that its previous primary may not know, so cannot redirect clients to.
     pub has_unannounced_primary: bool,
     /// A change of members waits until half of the servers have stored the map.
@@ -229,7 +233,7 @@ impl ClusterState {
         self.events.set_time(time);
         let previous_revision = self.map.revision;
         match command {
-            Command::StartTerm { term_id } => self.start_term(term_id),
+            Command::StartTerm { term_id } => self.start_term(term_id, effects),
             Command::RecordStableRevision(revision) => self.record_stable_revision(revision),
             Command::RecordRestart => self.record_restart(effects),
             Command::RecordWitnesses { restart_revision, partitions } => {
@@ -296,23 +300,9 @@ impl ClusterState {
         self.store_revisions[&store]
     }
 
-    /// Returns every record that changed after `base_revision`.
-    pub fn build_delta(&self, base_revision: u64) -> MapDelta {
-        let stores = self.store_revisions.iter().filter(|(_, revision)| **revision > base_revision);
-        let partitions = self
-            .map
-            .iter_partition_ids()
-            .filter(|&partition| self.partition_revisions[partition] > base_revision);
-        self.map.build_delta(
-            base_revision,
-            stores.map(|(store, _)| self.map.stores[store].clone()).collect(),
-            partitions,
-        )
-    }
-
-    /// Returns the number of partitions in the delta from `base_revision`.
-    pub fn count_changed_partitions(&self, base_revision: u64) -> usize {
-        self.partition_revisions.iter().filter(|revision| **revision > base_revision).count()
+    /// Returns the log from which a new leader builds its deltas.
+    pub fn create_change_log(&self) -> ChangeLog {
+        ChangeLog::new(self.partition_revisions.clone(), self.store_revisions.clone())
     }
 
     /// Returns the JSON reply to a request that has been applied.

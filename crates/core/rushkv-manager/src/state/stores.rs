@@ -136,5 +136,6 @@ impl ClusterState {
         self.store_revisions.insert(store, self.map.revision);
         self.map.stores.insert(store, record);
         effects.involved_stores.push(store);
+        effects.changed_stores.push(store);
     }
 }

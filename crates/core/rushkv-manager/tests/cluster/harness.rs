@@ -7,6 +7,7 @@ use rushkv_log::LogSettings;
 use rushkv_manager::admin::{AdminReply, AdminRequest, ClusterStatus};
 use rushkv_manager::{Manager, ManagerSettings};
 use rushkv_store::MemoryEngine;
+use rushkv_types::change_log::{ChangeLog, Recipients};
 use rushkv_types::control::{
     ChangeReason, FromManager, Heartbeat, ManagerReply, ManagerRequest, PrimaryReport, Proposal,
     ReplicaPosition, StoreReport, ToManager,
@@ -34,7 +35,6 @@ struct TestHost {
     frames: Vec<(String, Vec<u8>)>,
     /// Each job with the time of its submission.
     jobs: VecDeque<(Instant, Job)>,
-    event_counts: BTreeMap<&'static str, usize>,
 }
 
 impl Host for TestHost {
@@ -55,9 +55,7 @@ impl Host for TestHost {
     }
     fn set_client_paused(&mut self, _connection: ConnectionId, _is_paused: bool) {}
     fn close_client(&mut self, _connection: ConnectionId) {}
-    fn count_event(&mut self, name: &'static str) {
-        *self.event_counts.entry(name).or_default() += 1;
-    }
+    fn count_event(&mut self, _: &'static str) {}
     fn stop_node(&mut self, result: Result<(), String>) {
         result.expect("the manager failed");
     }
@@ -94,6 +92,7 @@ pub struct ServerNode {
     pub member: Member,
     pub cluster: Option<ClusterId>,
     pub map: ClusterMap,
+    changes: ChangeLog,
     /// The last entry that the server reports for every partition, and whether its log is damaged.
     pub position: Option<(EntryId, bool)>,
     /// The committed entry that the server reports for `reported_partitions`, whether or not it is their primary.
@@ -207,10 +206,6 @@ impl Cluster {
 
     pub fn find_leader(&self) -> Option<usize> {
         self.managers.iter().position(|node| node.manager.as_ref().is_some_and(Manager::is_leader))
-    }
-
-    pub fn count_events(&self, name: &str) -> usize {
-        self.managers.iter().filter_map(|node| node.host.event_counts.get(name)).sum()
     }
 
     pub fn count_voters(&self) -> usize {
@@ -437,15 +432,26 @@ impl Cluster {
                 self.send_frame(message.sender, frame);
             }
             ManagerReply::Map(delta) => {
-                for (partition, configuration) in &delta.partitions {
+                let Recipients(recipients) = delta.extensions.get().unwrap().unwrap_or_default();
+                let update = server.map.check_delta(delta).unwrap();
+                for (partition, configuration) in update.iter().flat_map(|update| &update.delta.partitions) {
                     let key = (*partition, configuration.epoch);
                     assert_eq!(self.history.entry(key).or_insert(configuration.clone()), configuration);
                 }
-                server.map.apply_delta(delta);
+                if let Some(update) = update {
+                    server.changes.apply_update(&mut server.map, update);
+                }
                 if let Some(record) = server.map.stores.get(&server.member.store)
                     && record.boot_id == server.boot_id
                 {
                     server.member = record.member;
+                }
+                for (address, base_revision) in recipients {
+                    let ServerNode { map, changes, .. } = &self.servers[index];
+                    let reply = ManagerReply::Map(changes.build_delta(map, base_revision));
+                    let message =
+                        FromManager { cluster: message.cluster, sender: message.sender.clone(), reply };
+                    self.send_frame(address, encode_frame(FrameKind::FromManager, &message));
                 }
             }
         }

@@ -456,18 +456,3 @@ fn copy_that_restarts_needs_action_only_if_it_restarts_again() {
         assert!(problem.contains(expected_text), "{problem}");
     }
 }
-
-#[test]
-fn restarted_servers_share_the_encoding_of_the_whole_map() {
-    let mut cluster = Cluster::create(1, 3, 100, 2_048);
-    let earlier_count = cluster.count_events("manager_large_map_encoded");
-    for index in 0..20 {
-        cluster.restart_server(index);
-        cluster.run_for(100);
-    }
-    cluster.wait_until(2_000, "all servers have registered", |cluster| {
-        cluster.servers.iter().all(|server| server.member.incarnation != 0)
-    });
-    let encoding_count = cluster.count_events("manager_large_map_encoded") - earlier_count;
-    assert!((1..=5).contains(&encoding_count), "the map was encoded {encoding_count} times");
-}

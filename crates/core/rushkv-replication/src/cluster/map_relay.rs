@@ -5,7 +5,7 @@
 //! if it cannot use the frame without it.
 
 use rushkv_types::control::Proposal;
-use rushkv_types::{ClusterMap, Duration, MapDelta, Member, PartitionId};
+use rushkv_types::{Duration, MapDelta, Member};
 use serde::{Deserialize, Serialize};
 
 use crate::clock::RunTime;
@@ -37,29 +37,7 @@ pub(crate) enum RelayMessage {
 
 #[derive(Default)]
 pub(crate) struct MapRelay {
-    /// The revision at which this server received the latest change of each partition, and of any store.
-    partition_revisions: Vec<u64>,
-    stores_revision: u64,
-
     pub next_request_at: RunTime,
     /// Postpones `next_request_at` while the latest request is unanswered.
     pub reply_timeout: Duration,
-}
-
-impl MapRelay {
-    /// Records the changes that have led to the current revision of `map`.
-    pub fn record_changes(&mut self, map: &ClusterMap, partitions: &[PartitionId], has_store_changes: bool) {
-        self.partition_revisions.resize(map.partitions.len(), 0);
-        partitions.iter().for_each(|&partition| self.partition_revisions[partition] = map.revision);
-        if has_store_changes {
-            self.stores_revision = map.revision;
-        }
-    }
-
-    pub fn build_delta(&self, map: &ClusterMap, base_revision: u64) -> MapDelta {
-        let stores = map.stores.values().filter(|_| self.stores_revision > base_revision);
-        let partitions =
-            map.iter_partition_ids().filter(|&partition| self.partition_revisions[partition] > base_revision);
-        map.build_delta(base_revision, stores.cloned().collect(), partitions)
-    }
 }

@@ -6,7 +6,7 @@
 
 use rushkv_types::driver::Host;
 use rushkv_types::history::{HistoryPoint, HistoryReport};
-use rushkv_types::{ClusterMap, MapDelta, PartitionId, StoreRecord};
+use rushkv_types::{ClusterMap, MapDelta};
 
 use super::Replicator;
 use crate::storage::catalog::UNKNOWN_INCARNATION;
@@ -16,6 +16,11 @@ impl Replicator {
     /// Returns the latest map of this store. After a restart it is the stored one, on which no replica acts.
     pub fn get_latest_map(&self) -> &ClusterMap {
         self.context.log.map.select_latest(&self.context.map)
+    }
+
+    /// Returns the map to which the next delta must apply.
+    pub(super) fn get_base_map(&self) -> &ClusterMap {
+        self.context.log.map.select_base(&self.context.map)
     }
 
     /// Returns what this server tells the managers about its map.
@@ -32,13 +37,13 @@ impl Replicator {
         self.context.map.revision == 0 && !delta.contains_point(self.get_latest_map().get_point())
     }
 
-    /// Stores the map, in which `stores` and `partitions` have changed. Call it before any replica acts on them.
-    pub(super) fn store_map(&mut self, stores: Vec<StoreRecord>, partitions: &[PartitionId]) {
+    /// Stores the changes of the map. Call it before any replica acts on them.
+    pub(super) fn store_map(&mut self) {
         let context = &mut self.context;
         if !context.checkpoint.versions.has_extensible_storage() {
             return;
         }
-        context.log.map.record_changes(&context.map, stores, partitions);
+        context.log.map.record_changes(&context.map);
         if context.map.get_awaited_revision() > context.log.map.get_synced_revision() {
             self.log_deferred_map();
         }

@@ -1,8 +1,12 @@
-//! Asks peers for their maps, and answers their requests.
+//! Asks peers for their maps, answers their requests, and relays the map for the manager leader.
 
+use std::collections::BTreeMap;
+
+use rushkv_types::change_log::Recipients;
+use rushkv_types::control::{FromManager, ManagerReply};
 use rushkv_types::driver::{FrameLane, Host};
 use rushkv_types::frame::{FrameError, FrameKind, encode_frame, take_value};
-use rushkv_types::{Duration, Member};
+use rushkv_types::{Address, Duration, MapDelta, Member};
 
 use super::Replicator;
 use crate::cluster::map_relay::{RelayFrame, RelayMessage};
@@ -55,14 +59,34 @@ impl Replicator {
             RelayMessage::Proposals { map_revision, proposals } => {
                 self.relay_proposals(host, sender, map_revision, proposals)
             }
-            RelayMessage::Delta(delta) if !map.is_delta_valid(&delta) => {
-                return Err(FrameError::InvalidValue);
-            }
             RelayMessage::Delta(delta) if delta.revision > map.revision => {
                 self.context.count_event("replication_map_relayed");
-                self.handle_map_delta(host, delta);
+                self.handle_map_delta(host, delta)?;
             }
             RelayMessage::ForwarderQuery { .. } | RelayMessage::Delta(_) => {}
+        }
+        Ok(())
+    }
+
+    /// Applies the `delta` of the manager `leader`, and then updates the recipients that it names.
+    pub(crate) fn handle_manager_delta(
+        &mut self,
+        host: &mut dyn Host,
+        leader: Address,
+        delta: MapDelta,
+    ) -> Result<(), FrameError> {
+        let Recipients(recipients) = delta.extensions.get()?.unwrap_or_default();
+        self.handle_map_delta(host, delta)?;
+        let (map, mut frames) = (self.get_base_map(), BTreeMap::new());
+        for (address, base_revision) in recipients.into_iter().filter(|recipient| recipient.1 < map.revision)
+        {
+            let frame = frames.entry(base_revision).or_insert_with(|| {
+                host.count_event("replication_map_forwarded");
+                let reply = ManagerReply::Map(self.context.log.map.changes.build_delta(map, base_revision));
+                let message = FromManager { cluster: self.get_cluster(), sender: leader.clone(), reply };
+                encode_frame(FrameKind::FromManager, &message)
+            });
+            host.send_frame(&address, FrameLane::Control, frame);
         }
         Ok(())
     }
@@ -70,7 +94,7 @@ impl Replicator {
     /// Sends `receiver` the changes after `base_revision`, if there are any.
     fn send_map_delta(&self, host: &mut dyn Host, receiver: Member, base_revision: u64) {
         if base_revision < self.context.map.revision {
-            let delta = self.map_relay.build_delta(&self.context.map, base_revision);
+            let delta = self.context.log.map.changes.build_delta(&self.context.map, base_revision);
             self.send_relay_message(host, receiver, RelayMessage::Delta(delta));
         }
     }

@@ -7,11 +7,13 @@
 use std::collections::BTreeSet;
 
 use rushkv_clock::Doubt;
+use rushkv_types::change_log::{CheckedDelta, MapChange};
 use rushkv_types::control::{
     FromManager, Heartbeat, LogDetails, LogSuffix, ManagerReply, ManagerRequest, PrimaryReport,
     ReplicaPosition, StoreReport, ToManager,
 };
 use rushkv_types::driver::Host;
+use rushkv_types::frame::FrameError;
 use rushkv_types::survey::LOST_HISTORY_INCREMENT;
 use rushkv_types::{Address, ClusterId, Epoch, MapDelta, PartitionId, StoreId, StoreState, Version};
 
@@ -96,10 +98,11 @@ impl Replicator {
             | ManagerReply::StoreInUse { .. }
             | ManagerReply::Release { .. } => {}
             ManagerReply::Survey(request) => self.handle_survey(host, &message.sender, request),
-            ManagerReply::Map(delta) if !self.context.map.is_delta_valid(&delta) => {
-                host.count_event("replication_invalid_frame")
+            ManagerReply::Map(delta) => {
+                if self.handle_manager_delta(host, message.sender, delta).is_err() {
+                    host.count_event("replication_invalid_frame");
+                }
             }
-            ManagerReply::Map(delta) => self.handle_map_delta(host, delta),
             ManagerReply::Admin { request_id, body } => {
                 if self.context.manager.finish_admin_request(request_id) {
                     self.context.notify_server(Notification::AdminReply { request_id, body: Some(body) });
@@ -152,34 +155,41 @@ impl Replicator {
         }
     }
 
-    /// Returns whether `delta` is from managers that are neither rolled back nor replaced.
-    fn admit_delta(&mut self, host: &mut dyn Host, delta: &MapDelta) -> bool {
-        if self.contradicts_stored_map(delta) {
+    /// Returns the update that `delta` yields, if it is from managers that are neither rolled back nor replaced.
+    fn admit_delta(
+        &mut self,
+        host: &mut dyn Host,
+        delta: MapDelta,
+    ) -> Result<Option<CheckedDelta>, FrameError> {
+        if delta.base_revision > self.get_base_map().revision {
+            host.count_event("replication_map_gap");
+            self.context.manager.request_contact();
+            return Ok(None);
+        }
+        if self.contradicts_stored_map(&delta) {
             host.count_event("replication_map_of_other_history_ignored");
-            return false;
+            return Ok(None);
         }
-        self.detect_outdated_map(delta);
-        if delta.revision < self.promise.min_revision {
+        let Some(update) = self.get_base_map().check_delta(delta)? else { return Ok(None) };
+        self.detect_outdated_map(&update.delta);
+        if update.delta.revision < self.promise.min_revision {
             host.count_event("replication_map_of_former_managers_ignored");
+            return Ok(None);
         }
-        delta.revision >= self.promise.min_revision
+        Ok(Some(update))
     }
 
-    pub(crate) fn handle_map_delta(&mut self, host: &mut dyn Host, delta: MapDelta) {
-        if !self.admit_delta(host, &delta) {
-            return;
-        }
+    pub(crate) fn handle_map_delta(
+        &mut self,
+        host: &mut dyn Host,
+        delta: MapDelta,
+    ) -> Result<(), FrameError> {
+        let Some(update) = self.admit_delta(host, delta)? else { return Ok(()) };
         let has_history = !self.is_registered() && self.has_history();
         let context = &mut self.context;
-        let has_store_changes = !delta.stores.is_empty();
-        if delta.base_revision > context.map.revision {
-            context.count_event("replication_map_gap");
-            context.manager.request_contact();
-        }
-        let changed_stores = context.map.list_changed_stores(&delta.stores);
         let was_unplaced = context.map.partitions.is_empty();
-        let Some(partitions) = context.map.apply_delta(delta) else { return };
-        self.map_relay.record_changes(&context.map, &partitions, has_store_changes);
+        let change = context.log.map.apply_update(&mut context.map, update);
+        let MapChange { ref partitions, has_store_changes, .. } = change;
         let was_registered = context.member.incarnation != 0;
         if was_registered && was_unplaced {
             context.health.placement_pending_until =
@@ -216,7 +226,7 @@ impl Replicator {
             _ => {}
         }
         self.adopt_versions(self.context.map.get_versions());
-        self.store_map(changed_stores, &partitions);
+        self.store_map();
         if was_registered && !has_store_changes {
             self.apply_configurations(partitions.iter().copied());
         } else if was_registered {
@@ -226,9 +236,10 @@ impl Replicator {
             tracing::info!(member = ?self.context.member, "registered");
             self.apply_configurations(self.context.map.iter_partition_ids());
         }
-        self.context.notify_server(Notification::MapChanged { partitions, has_store_changes });
+        self.context.notify_server(Notification::MapChanged(change));
         self.record_confirmation(None);
         self.request_immediate_tick(has_store_changes);
+        Ok(())
     }
 
     pub(crate) fn send_heartbeat(&mut self, host: &mut dyn Host) {
@@ -266,20 +277,20 @@ impl Replicator {
         };
         self.report_kept_replicas(&mut heartbeat);
         self.send_to_manager(host, ManagerRequest::Heartbeat(heartbeat), false);
-        let context = &self.context;
+        let (context, map) = (&self.context, self.get_base_map());
         // A store with a history has registered before, and its map shows whether the managers still know it.
         if !self.is_registered()
             && context.checkpoint.stored_cluster.is_some()
-            && (context.map.stores.contains_key(&context.member.store)
+            && (map.stores.contains_key(&context.member.store)
                 || !self.has_history()
-                || (1..LOST_HISTORY_INCREMENT).contains(&context.map.revision))
+                || (1..LOST_HISTORY_INCREMENT).contains(&map.revision))
         {
-            let record = context.map.stores.get(&context.member.store);
+            let record = map.stores.get(&context.member.store);
             let request = ManagerRequest::Register {
                 info: context.settings.info.clone(),
                 boot_id: self.boot_id,
                 previous_incarnation: record.map_or(0, |record| record.member.incarnation),
-                extensions: self.build_version_extensions(),
+                extensions: self.build_version_extensions().with(&map.get_point()),
             };
             self.send_to_manager(host, request, false);
         }
@@ -291,7 +302,7 @@ impl Replicator {
             cluster: context.checkpoint.stored_cluster,
             sender: context.member,
             reply_address: context.settings.info.peer_address.clone(),
-            map_revision: context.map.revision,
+            map_revision: self.get_base_map().revision,
             request,
         };
         context.manager.send_message(

@@ -1,23 +1,25 @@
 //! The durable copy of the cluster map: a sequence of deltas, of which the first is a whole map.
 //!
 //! Each change is a log record, which precedes every entry that is logged under it. A checkpoint moves the logged deltas into
-//! one catalog record. Once these records outweigh the whole map, that replaces them, so the bytes written are proportional to
+//! one catalog record. Once these records rival the whole map, that replaces them, so the bytes written are proportional to
 //! the changes. The map belongs to a [history](rushkv_types::history), which is therefore known after a restart.
 
 use std::collections::VecDeque;
 use std::ops::Range;
 
 use rushkv_log::BatchNumber;
+use rushkv_types::change_log::{ChangeLog, CheckedDelta, MapChange};
 use rushkv_types::frame::{append_value, take_value};
 use rushkv_types::storage::{Engine, PartWriter, Scan, StorageError, StorageResult};
-use rushkv_types::{ClusterMap, MapDelta, PartitionId, StoreRecord};
+use rushkv_types::{ClusterMap, MapDelta};
 use serde_bytes::ByteBuf;
 
 /// Precedes the index of a catalog record. The keys sort before those of the replica records.
 const KEY_PREFIX: &[u8] = b"\0m";
 const KEY_END: &[u8] = b"\0n";
-/// The deltas of a small map may outweigh it by this much.
+/// The whole map replaces the deltas once they exceed this size.
 const MIN_COMPACTION_BYTES: usize = 16 << 10;
+const COMPACTION_BYTES_PER_RECORD: usize = 64;
 
 /// The change of the catalog records in one checkpoint.
 #[derive(Default)]
@@ -39,8 +41,10 @@ impl MapUpdate {
 }
 
 pub(crate) struct StoredMap {
-    /// The stored map, until this process has stored the one that it follows.
+    /// The stored map, until this process follows one.
     recovered: Option<ClusterMap>,
+    /// The changes of `recovered`, and later those of the map that this process follows.
+    pub changes: ChangeLog,
     /// The revision after all deltas, synced or not.
     revision: u64,
     synced_revision: u64,
@@ -51,8 +55,7 @@ pub(crate) struct StoredMap {
     uncaptured_deltas: Vec<ByteBuf>,
     has_uncaptured_map: bool,
     record_count: u32,
-    /// The size of the latest whole map, and of the deltas after it.
-    map_bytes: usize,
+    /// The size of the deltas after the latest whole map.
     delta_bytes: usize,
 }
 
@@ -60,6 +63,7 @@ impl Default for StoredMap {
     fn default() -> Self {
         Self {
             recovered: Some(ClusterMap::default()),
+            changes: ChangeLog::default(),
             revision: 0,
             synced_revision: 0,
             deferred_deltas: Vec::new(),
@@ -67,7 +71,6 @@ impl Default for StoredMap {
             uncaptured_deltas: Vec::new(),
             has_uncaptured_map: false,
             record_count: 0,
-            map_bytes: 0,
             delta_bytes: 0,
         }
     }
@@ -98,9 +101,10 @@ impl StoredMap {
         let delta: MapDelta = take_value(&mut &*bytes).map_err(describe_damage)?;
         let (map, is_whole) = (self.recovered.get_or_insert_default(), delta.base_revision == 0);
         if is_whole {
-            *map = ClusterMap::default();
+            (*map, self.changes) = Default::default();
         }
-        if map.is_delta_valid(&delta) && map.apply_delta(delta).is_some() {
+        if let Ok(Some(update)) = map.check_delta(delta) {
+            self.changes.apply_update(map, update);
             (self.revision, self.synced_revision) = (map.revision, map.revision);
             self.add_delta(bytes.to_vec().into(), is_whole);
         }
@@ -110,7 +114,7 @@ impl StoredMap {
     fn add_delta(&mut self, bytes: ByteBuf, is_whole: bool) {
         if is_whole {
             self.uncaptured_deltas.clear();
-            (self.has_uncaptured_map, self.map_bytes, self.delta_bytes) = (true, bytes.len(), 0);
+            (self.has_uncaptured_map, self.delta_bytes) = (true, 0);
         } else {
             self.delta_bytes += bytes.len();
         }
@@ -125,15 +129,30 @@ impl StoredMap {
     /// Makes the next change replace the stored map, which belongs to an abandoned history.
     pub fn abandon_history(&mut self) {
         (self.recovered, self.revision, self.synced_revision) = (Some(ClusterMap::default()), 0, 0);
+        self.changes = ChangeLog::default();
     }
 
-    /// Stores `map`, in which `stores` and `partitions` have changed since the previous call.
-    pub fn record_changes(&mut self, map: &ClusterMap, stores: Vec<StoreRecord>, partitions: &[PartitionId]) {
-        let delta = match self.recovered.take() {
-            _ if map.revision == self.revision => return,
-            Some(recovered) => map.build_delta_from(&recovered),
-            None => map.build_delta(self.revision, stores, partitions.iter().copied()),
-        };
+    /// Returns the map to which the next delta must apply, given the `map` that this process follows. After a restart that is
+    /// the stored one, unless it has no term ids, which would show whether the managers continue it.
+    pub fn select_base<'a>(&'a self, map: &'a ClusterMap) -> &'a ClusterMap {
+        self.recovered.as_ref().filter(|recovered| !recovered.history.is_empty()).unwrap_or(map)
+    }
+
+    /// Applies `update`, which [`Self::select_base`] has checked, and leaves the result in `map`.
+    pub fn apply_update(&mut self, map: &mut ClusterMap, update: CheckedDelta) -> MapChange {
+        let Some(recovered) = self.recovered.take() else { return self.changes.apply_update(map, update) };
+        match recovered.history.is_empty() {
+            true => (self.changes, self.revision) = (ChangeLog::default(), 0),
+            false => *map = recovered,
+        }
+        self.changes.apply_update(map, update);
+        let partitions = map.iter_partition_ids().collect();
+        MapChange { partitions, has_store_changes: true, has_roster_changes: true, ..MapChange::default() }
+    }
+
+    /// Stores the changes of `map` since the previous call.
+    pub fn record_changes(&mut self, map: &ClusterMap) {
+        let delta = self.changes.build_delta(map, self.revision);
         let bytes = encode_delta(&delta);
         self.revision = map.revision;
         self.deferred_deltas.push(bytes.clone());
@@ -169,8 +188,10 @@ impl StoredMap {
 
     /// Returns the update for a checkpoint whose log position follows all deltas. `map` is the one that this process follows.
     pub fn capture_update(&mut self, map: &ClusterMap) -> MapUpdate {
-        if self.delta_bytes > self.map_bytes + MIN_COMPACTION_BYTES && self.recovered.is_none() {
-            self.add_delta(encode_delta(&map.build_delta_from(&ClusterMap::default())), true);
+        let max_bytes =
+            MIN_COMPACTION_BYTES + COMPACTION_BYTES_PER_RECORD * (map.stores.len() + map.partitions.len());
+        if self.delta_bytes > max_bytes && self.recovered.is_none() {
+            self.add_delta(encode_delta(&map.build_whole_delta()), true);
         }
         if self.uncaptured_deltas.is_empty() {
             return MapUpdate::default();

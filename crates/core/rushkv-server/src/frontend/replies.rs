@@ -216,8 +216,8 @@ impl Server {
     }
 
     /// Updates the topology replies from the map, and pushes the changed routes to the subscribers.
-    pub(crate) fn publish_routes(&mut self) {
-        let changed_partitions = self.topology.update_routes(self.replicator.get_map());
+    pub(crate) fn publish_routes(&mut self, change: &rushkv_types::change_log::MapChange) {
+        let changed_partitions = self.topology.update_routes(self.replicator.get_map(), change);
         if changed_partitions.is_empty() || self.clients.subscribers.is_empty() {
             return;
         }

@@ -12,6 +12,7 @@ use std::ops::Range;
 use std::sync::{Arc, Weak};
 
 use rushkv_resp::{Protocol, ReplyWriter};
+use rushkv_types::change_log::MapChange;
 use rushkv_types::control::ClusterHealth;
 use rushkv_types::frame::take_value;
 use rushkv_types::{
@@ -47,11 +48,8 @@ pub(crate) enum TopologyReply {
 #[derive(Default)]
 pub(crate) struct Topology {
     replica_port_offset: Option<NonZero<u16>>,
-    map_revision: u64,
     /// The `primary_epoch` of each partition.
     route_epochs: Vec<Epoch>,
-    /// Every store whose data is not gone.
-    stores: BTreeMap<StoreId, StoreInfo>,
     /// The latest report of a manager.
     health: Option<ClusterHealth>,
     /// The time of that report, or of the first turn of this server.
@@ -66,35 +64,19 @@ impl Topology {
         Self { replica_port_offset, ..Self::default() }
     }
 
-    /// Catches up with `map`, and returns the partitions whose route changed.
-    pub(crate) fn update_routes(&mut self, map: &ClusterMap) -> Vec<PartitionId> {
-        if map.revision == self.map_revision {
-            return Vec::new();
-        }
-        self.map_revision = map.revision;
-        let has_store_change = !iter_stores(map).eq(self.stores.iter().map(|(&store, info)| (store, info)));
-        let mut readdressed_stores = Vec::new();
-        if has_store_change {
-            let stores: BTreeMap<_, _> =
-                iter_stores(map).map(|(store, info)| (store, info.clone())).collect();
-            let is_readdressed =
-                |store: &StoreId| self.stores.get(store).is_some_and(|old| *old != stores[store]);
-            readdressed_stores.extend(stores.keys().copied().filter(is_readdressed));
-            self.stores = stores;
-        }
+    /// Catches up with the `change` that has led to `map`, and returns the partitions whose route changed.
+    pub(crate) fn update_routes(&mut self, map: &ClusterMap, change: &MapChange) -> Vec<PartitionId> {
         self.route_epochs.resize(map.partitions.len(), Epoch::NONE);
-        let mut changed_partitions = Vec::new();
-        for (partition, (configuration, epoch)) in
-            map.partitions.iter().zip(&mut self.route_epochs).enumerate()
-        {
-            if *epoch != configuration.primary_epoch
-                || readdressed_stores.contains(&configuration.primary.store)
-            {
-                *epoch = configuration.primary_epoch;
-                changed_partitions.push(PartitionId::from_index(partition));
-            }
-        }
-        if has_store_change || !changed_partitions.is_empty() {
+        let mut update_route = |&partition: &PartitionId| {
+            let Configuration { primary, primary_epoch, .. } = map.partitions[partition];
+            std::mem::replace(&mut self.route_epochs[partition], primary_epoch) != primary_epoch
+                || change.readdressed_stores.contains(&primary.store)
+        };
+        let changed_partitions: Vec<_> = match change.readdressed_stores.is_empty() {
+            true => change.partitions.iter().copied().filter(&mut update_route).collect(),
+            false => map.iter_partition_ids().filter(&mut update_route).collect(),
+        };
+        if change.has_roster_changes || !changed_partitions.is_empty() {
             self.replies.clear();
         } else if self.replica_port_offset.is_some() {
             self.replies.retain(|&(kind, _), _| {
@@ -153,7 +135,7 @@ impl Topology {
         let is_down = |store| {
             store != own_store
                 && (map.get_current_member(store).is_none()
-                    || health.is_some_and(|health| health.down_stores.contains(&store)))
+                    || health.is_some_and(|health| health.down_stores.binary_search(&store).is_ok()))
         };
         let reply = self.replies.entry((kind, protocol == Protocol::Resp3)).or_insert_with(|| {
             let mut reply = Vec::new();
@@ -396,6 +378,13 @@ mod tests {
         }
     }
 
+    fn describe_change(partitions: &[u32]) -> MapChange {
+        MapChange {
+            partitions: partitions.iter().copied().map(PartitionId).collect(),
+            ..MapChange::default()
+        }
+    }
+
     #[test]
     fn nodes_merge_adjacent_partitions_and_list_stores_without_slots() {
         let expected = "\
@@ -409,7 +398,7 @@ mod tests {
     fn slots_list_full_backups_at_their_replica_ports() {
         let (mut map, mut topology) = (create_map(&[1, 1, 2, 2]), Topology::new(NonZero::new(100)));
         let mut list_ports = |map: &ClusterMap| {
-            topology.update_routes(map);
+            topology.update_routes(map, &describe_change(&[0, 1, 2, 3]));
             let bytes = topology.encode_reply(Protocol::Resp2, TopologyReply::Slots, map, StoreId(1));
             let (reply, _) = parse_reply(&bytes).unwrap().unwrap();
             let get_port = |node: &Reply<'_>| node.as_array().unwrap()[1].as_integer().unwrap();
@@ -439,17 +428,27 @@ mod tests {
     fn only_route_changes_invalidate_the_cache() {
         let mut map = create_map(&[1, 1, 2, 1]);
         let mut topology = Topology::default();
-        assert_eq!(topology.update_routes(&map), [0, 1, 2, 3].map(PartitionId));
+        assert_eq!(
+            topology.update_routes(&map, &describe_change(&[0, 1, 2, 3])),
+            [0, 1, 2, 3].map(PartitionId)
+        );
         topology.encode_reply(Protocol::Resp2, TopologyReply::Slots, &map, StoreId(1));
 
         (map.revision, map.partitions[1].epoch) = (2, Epoch(2));
-        assert_eq!((topology.update_routes(&map), topology.replies.len()), (vec![], 1));
+        assert_eq!(
+            (topology.update_routes(&map, &describe_change(&[1])), topology.replies.len()),
+            (vec![], 1)
+        );
 
         (map.revision, map.partitions[1].primary_epoch) = (3, Epoch(3));
-        assert_eq!((topology.update_routes(&map), topology.replies.len()), (vec![PartitionId(1)], 0));
+        assert_eq!(
+            (topology.update_routes(&map, &describe_change(&[1])), topology.replies.len()),
+            (vec![PartitionId(1)], 0)
+        );
 
         map.revision = 4;
         map.stores.get_mut(&StoreId(2)).unwrap().info.client_address = "[::1]:8000".into();
-        assert_eq!(topology.update_routes(&map), [PartitionId(2)]);
+        let change = MapChange { readdressed_stores: vec![StoreId(2)], ..MapChange::default() };
+        assert_eq!(topology.update_routes(&map, &change), [PartitionId(2)]);
     }
 }

@@ -77,6 +77,8 @@ pub struct Network {
     pub frame_filter: Option<FrameFilter>,
     /// The total time by which outliers have exceeded the highest regular latency.
     pub outlier_delay: Time,
+    /// The bytes of the frames that each endpoint has sent, and that were sent to it.
+    pub frame_bytes: Vec<(u64, u64)>,
 }
 
 impl Network {
@@ -95,6 +97,7 @@ impl Network {
             rules: Vec::new(),
             frame_filter: None,
             outlier_delay: 0,
+            frame_bytes: vec![(0, 0); endpoint_count],
         }
     }
 
@@ -160,6 +163,8 @@ impl Network {
         byte_count: usize,
     ) -> [Option<Time>; 2] {
         let is_bulk = lane == FrameLane::Bulk;
+        self.frame_bytes[source].0 += byte_count as u64;
+        self.frame_bytes[destination].1 += byte_count as u64;
         if self.egress_queues[source].get_idle_time(is_bulk) > departure_time + MAX_EGRESS_BACKLOG {
             return [None, None];
         }

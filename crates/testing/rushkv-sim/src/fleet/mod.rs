@@ -139,7 +139,8 @@ impl Fleet<'_> {
             Scenario::ZoneLoss => self.run_zone_loss(),
             Scenario::PowerLoss => self.run_power_loss(),
             Scenario::OverlappingRestarts => self.run_overlapping_restarts(),
-            Scenario::Fleet1000 => self.run_large_fleet(),
+            Scenario::Fleet1000 | Scenario::Fleet3000 => self.run_large_fleet(),
+            Scenario::FullRestart => self.run_full_restart(),
         }
     }
 

@@ -108,8 +108,8 @@ pub struct Oracles {
     watch_list: Option<WatchList>,
     /// The hash of the map at each revision that a manager has applied.
     map_hashes: BTreeMap<u64, u64>,
-    /// The latest checked revision of each manager.
-    manager_revisions: Vec<u64>,
+    /// The latest checked revision of each node.
+    checked_revisions: Vec<u64>,
     departures: Departures,
     /// A test has exceeded the fault model, so the replicas may contradict the reference.
     pub ignores_replicas: bool,
@@ -145,7 +145,7 @@ impl Oracles {
                 primary_flags: vec![false; machine_count],
             }),
             map_hashes: BTreeMap::new(),
-            manager_revisions: vec![0; machine_count],
+            checked_revisions: vec![0; machine_count],
             ignores_replicas: false,
             ignores_maps: false,
             forked_machine: None,
@@ -196,6 +196,7 @@ impl Oracles {
             return self.check_manager(world, cluster, machine);
         };
         self.departures.record_server(replicator);
+        self.check_server_map(world, cluster, machine, replicator.get_map())?;
         self.forked_machine.take_if(|forked| *forked == machine && replicator.get_member().incarnation > 0);
         if self.ignores_replicas || self.forked_machine == Some(machine) {
             return Ok(());
@@ -220,6 +221,28 @@ impl Oracles {
         Ok(())
     }
 
+    /// Checks that the `map` of a server equals that of the managers if it has their latest revision. A fleet checks a sample.
+    fn check_server_map(
+        &mut self,
+        world: &World,
+        cluster: &Cluster,
+        machine: Endpoint,
+        map: &ClusterMap,
+    ) -> Result<(), Violation> {
+        let is_sampled = self.watch_list.is_none() || machine.is_multiple_of(64);
+        if is_sampled
+            && std::mem::replace(&mut self.checked_revisions[machine], map.revision) != map.revision
+            && !self.ignores_maps
+            && map.get_point() == cluster.map.get_point()
+            && !map.history.is_empty()
+            && *map != cluster.map
+        {
+            let message = format!("{} has another map at revision {}", world.get_name(machine), map.revision);
+            return Err(Violation::new(ViolationKind::Configuration, None, message));
+        }
+        Ok(())
+    }
+
     /// Checks that managers agree on each revision, and that every new member holds all committed entries.
     fn check_manager(
         &mut self,
@@ -231,7 +254,7 @@ impl Oracles {
         else {
             return Ok(());
         };
-        if std::mem::replace(&mut self.manager_revisions[machine], map.revision) == map.revision {
+        if std::mem::replace(&mut self.checked_revisions[machine], map.revision) == map.revision {
             return Ok(());
         }
         let mut bytes = Vec::new();

@@ -72,6 +72,7 @@ fn create_plan(seed: u64) -> Plan {
         manager_checkpoint_bytes: 64 << 10,
         manager_retained_entry_count: 1_024,
         placement_group_size: None,
+        has_map_relays: false,
     };
     let load = Load {
         native_client_count: 2,
