@@ -304,9 +304,7 @@ impl<'a> Context<'a> {
         object_type: ObjectType,
         members: &[ScoredMember<'_>],
     ) -> Result {
-        if let Some(header) = self.get_header(key)? {
-            self.delete_key(key, &header);
-        }
+        self.delete_key(key, self.get_header(key)?)?;
         let key = Key::from_user(key);
         for &member in members {
             match object_type {

@@ -135,8 +135,10 @@ impl<'a> Context<'a> {
         );
     }
 
-    pub(crate) fn delete_key(&mut self, key: &[u8], header: &Header<'_>) {
-        self.mutations.push_key_deletion(Key::from_user(key), header);
+    /// Discards the value of `key`, including the items that blocking pops may return. `header` is `None` if it is absent.
+    pub(crate) fn delete_key(&mut self, key: &[u8], header: Option<Header<'_>>) -> Result {
+        header.inspect(|header| self.mutations.push_key_deletion(Key::from_user(key), header));
+        self.cancel_item_returns(key)
     }
 
     /// Fails if the output of the request is over a limit. Every loop whose output is not bounded by the size

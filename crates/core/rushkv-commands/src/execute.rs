@@ -21,6 +21,7 @@ use crate::mutation::MutationBuffer;
 use crate::once::{Admission, SessionSlot};
 use crate::overlay::{EmptyView, Overlay};
 use crate::owned_request::SharedBuffer;
+use crate::pop_records::PARTITION_RECORD_KEY;
 use crate::scripting::ScriptAccess;
 use crate::view::{Key, Miss, View};
 
@@ -447,7 +448,12 @@ impl<'a> Execution<'a> {
     #[cold]
     fn probe_arguments(&self, command: Command<'_>) {
         let view = self.overlay.get_view();
-        for key in command.get_keys().into_iter().map(Key::from_user) {
+        let keys = command.get_keys();
+        // Such a command may replace one of its keys.
+        if keys.len() > 1 && command.is_write() {
+            let _ = view.get_header(PARTITION_RECORD_KEY);
+        }
+        for key in keys.into_iter().map(Key::from_user) {
             if view.get_header(key).is_ok_and(|header| header.is_some_and(|header| header.member_count > 0)) {
                 for member in command.get_members() {
                     let _ = view.get_element(key, &encode_member_element(member));

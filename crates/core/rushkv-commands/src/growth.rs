@@ -41,6 +41,8 @@ impl Command<'_> {
     /// Returns whether the command may increase the stored data.
     pub fn may_add_data(&self) -> bool {
         match self.get_inner_command() {
+            // The refusal of a return would lose its items.
+            Some(_) if self.spec.name == "rkv.return" => false,
             Some(inner_command) => inner_command.may_add_data(),
             None => self.is_write() && !SHRINKING_COMMANDS.contains(&self.spec.name),
         }

@@ -3,7 +3,7 @@
 use std::borrow::Cow;
 
 use rushkv_resp::{Reply, encode_request, parse_reply};
-use rushkv_types::{Slot, compute_slot};
+use rushkv_types::{Slot, Version, compute_slot};
 
 use crate::command::Command;
 
@@ -57,17 +57,19 @@ fn collect_values<'a>(reply: Reply<'a>, values: &mut Vec<Cow<'a, [u8]>>) {
 }
 
 impl PopSource {
-    /// Returns the write that undoes the pop with the encoded `reply`, or `None` if that has no items. The reply may be that
-    /// of a transaction of the pop. A member that has been added again meanwhile keeps its new score.
-    pub fn build_return(self, reply: &[u8]) -> Option<ItemReturn> {
+    /// Returns the write that undoes the pop with the encoded `reply` and `version`, or `None` if that has no items. The reply
+    /// may be that of a transaction of the pop. A member that has been added again meanwhile keeps its new score.
+    pub fn build_return(self, reply: &[u8], version: Version) -> Option<ItemReturn> {
         let mut values = Vec::new();
         collect_values(parse_reply(reply).ok()??.0, &mut values);
         let [key, items @ ..] = &values[..] else { return None };
-        let mut arguments: Vec<&[u8]> = match self {
-            Self::ListHead => vec![b"LPUSH", key],
-            Self::ListTail => vec![b"RPUSH", key],
-            Self::SortedSet => vec![b"ZADD", key, b"NX"],
-        };
+        let version = version.to_string();
+        let mut arguments: Vec<&[u8]> = vec![b"RKV.RETURN", key, version.as_bytes()];
+        match self {
+            Self::ListHead => arguments.extend([b"LPUSH", &**key]),
+            Self::ListTail => arguments.extend([b"RPUSH", &**key]),
+            Self::SortedSet => arguments.extend([b"ZADD", &**key, b"NX"]),
+        }
         // The reversal also puts each score before its member.
         arguments.extend(items.iter().rev().map(|item| &**item));
         let mut command = Vec::new();
@@ -82,12 +84,13 @@ mod tests {
 
     use crate::resolve_command;
 
-    /// Returns the write that undoes `command`, whose reply has the lines `reply`.
+    /// Returns the push that undoes `command`, whose reply has the lines `reply`.
     fn describe_return(command: &str, reply: &str) -> Option<String> {
         let arguments: Vec<_> = command.split(' ').map(str::as_bytes).collect();
         let source = resolve_command(&arguments).unwrap().get_pop_source()?;
-        let item_return = source.build_return(format!("{reply} ").replace(' ', "\r\n").as_bytes())?;
-        String::from_utf8(split_arguments(&item_return.command).join(&b' ')).ok()
+        let item_return = source
+            .build_return(format!("{reply} ").replace(' ', "\r\n").as_bytes(), rushkv_types::Version(1))?;
+        String::from_utf8(split_arguments(&item_return.command)[3..].join(&b' ')).ok()
     }
 
     #[test]

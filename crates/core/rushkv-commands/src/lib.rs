@@ -31,6 +31,7 @@ mod mutation;
 mod once;
 mod overlay;
 mod owned_request;
+mod pop_records;
 mod random_key;
 mod scan;
 mod scripting;

@@ -8,7 +8,7 @@ use crate::handlers::{
 };
 use crate::spec::MemberPositions::{AfterKey, At, FieldValuePairs, ScoreMemberPairs};
 use crate::spec::{Access, CommandSpec, Handler, KeyPositions, MemberPositions, TimeoutPosition};
-use crate::{once, scripting};
+use crate::{once, pop_records, scripting};
 
 const ONE_KEY: KeyPositions = KeyPositions::Range { first: 1, last: 1, step: 1 };
 const TWO_KEYS: KeyPositions = KeyPositions::Range { first: 1, last: 2, step: 1 };
@@ -161,6 +161,7 @@ const DEFINITIONS: &[CommandSpec] = &[
     define_write("bzpopmax", -3, blocking::execute_bzpopmax).with_timeout_after(KEYS_BEFORE_TIMEOUT),
     define_write("bzmpop", -5, blocking::execute_bzmpop).with_timeout_before_counted_keys(),
     define_read("rkv.await", -3, blocking::execute_await).with_timeout_after(KEYS_BEFORE_TIMEOUT),
+    define_write("rkv.return", -6, pop_records::execute_return).with_keys(KeyPositions::Wrapper),
     // Scripts.
     define_write("eval", -3, scripting::execute_eval).with_script(),
     define_write("evalsha", -3, scripting::execute_evalsha).with_script(),

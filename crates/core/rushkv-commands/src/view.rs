@@ -66,6 +66,11 @@ impl ObjectType {
         [Self::String, Self::Hash, Self::Set, Self::SortedSet, Self::List].get(usize::from(byte)).copied()
     }
 
+    /// Returns whether blocking pops take items from this type.
+    pub(crate) fn is_queue(self) -> bool {
+        matches!(self, Self::List | Self::SortedSet)
+    }
+
     /// Returns the name that `TYPE` reports.
     pub fn get_name(self) -> &'static str {
         ["string", "hash", "set", "zset", "list"][self as usize]

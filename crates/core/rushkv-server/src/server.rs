@@ -14,7 +14,6 @@ use crate::admin::exports::{ExportCompletion, Exports};
 use crate::admin::hot_keys::HotKeySampler;
 use crate::admin::monitoring::Monitor;
 use crate::admin::slow_log::SlowLog;
-use crate::compat::deleted_queues::DeletedQueues;
 use crate::compat::forwarded_scans::ForwardedScans;
 use crate::compat::late_writes::ArrivalClock;
 use crate::compat::lost_watches::LostWatches;
@@ -78,7 +77,6 @@ pub struct Server {
     pub(crate) long_queue_idle_times: BTreeMap<PartitionId, Instant>,
     pub(crate) uncommitted: UncommittedReplies,
     pub(crate) reply_timeouts: ReplyTimeouts,
-    pub(crate) deleted_queues: DeletedQueues,
     pub(crate) superseded_writes: SupersededWrites,
     pub(crate) undelivered_items: UndeliveredItems,
     pub(crate) topology: Topology,
@@ -137,7 +135,6 @@ impl Server {
             topology: Topology::new(settings.replica_port_offset),
             departures: Departures::default(),
             reply_timeouts: ReplyTimeouts::default(),
-            deleted_queues: DeletedQueues::default(),
             superseded_writes: SupersededWrites::default(),
             undelivered_items: UndeliveredItems::default(),
             promoted_partitions: BTreeSet::new(),
@@ -466,7 +463,6 @@ impl Server {
         self.superseded_writes.retain_connections(|id| self.clients.get_connection(id).is_some());
         self.advance_reply_timeouts();
         self.wake_clock_checks();
-        self.deleted_queues.expire_keys(self.now);
         self.expire_waiting_requests(host, self.now);
         self.expire_uncommitted_replies(host, self.now);
         self.mark_stalled_replies();

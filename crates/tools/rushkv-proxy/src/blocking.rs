@@ -10,7 +10,7 @@ use std::task::Poll;
 use rushkv_client::{CallError, Cause, Client, Request};
 use rushkv_commands::{BlockingCondition, Command};
 use rushkv_resp::{Protocol, ReplyWriter};
-use rushkv_types::Slot;
+use rushkv_types::{Slot, Version};
 use tokio::time::Instant;
 
 use super::{CommandResult, convert_call_error};
@@ -52,6 +52,8 @@ pub struct BlockedCommand<'a> {
     /// Is updated before each poll.
     pub input_state: &'a Cell<InputState>,
     pub phase: &'a Cell<BlockingPhase>,
+    /// Receives the version of the attempt that has replied.
+    pub pop_version: &'a Cell<Version>,
     /// Whether the command has ended early because of `input_state`.
     pub was_interrupted: bool,
 }
@@ -134,7 +136,9 @@ impl BlockedCommand<'_> {
             result,
             Err(CallError::NotApplied(Cause::Abandoned) | CallError::Uncertain(Cause::Abandoned))
         );
-        let reply = result.map_err(convert_call_error)?.into_command_reply();
+        let response = result.map_err(convert_call_error)?;
+        self.pop_version.set(Version(response.version));
+        let reply = response.into_command_reply();
         Ok(Some(reply).filter(|reply| !matches!(&reply[..], b"*-1\r\n" | b"$-1\r\n" | b"_\r\n")))
     }
 }

@@ -383,10 +383,16 @@ impl<Stream: AsyncRead + AsyncWrite + Unpin> Connection<Stream> {
         let session_bytes = self.session.get_transaction_bytes() + self.session.requests.get_memory_bytes();
         let client = self.session.client.clone().filter(|_| request.can_block);
         let (input_state, phase) = (Cell::new(InputState::Open), Cell::new(BlockingPhase::Attempt));
+        let pop_version = Cell::default();
         let mut monitor = request.can_block.then(InputMonitor::new);
         let reply_offset = self.socket.output.get_end_offset();
-        let mut execution =
-            pin!(self.session.execute_exclusive_request(&request.frame, reply_offset, &input_state, &phase));
+        let mut execution = pin!(self.session.execute_exclusive_request(
+            &request.frame,
+            reply_offset,
+            &input_state,
+            &phase,
+            &pop_version
+        ));
         let reply = poll_fn(|context| {
             self.authentication_timer.check_timeout(context)?;
             _ = self.socket.poll_output(context)?;
@@ -410,7 +416,7 @@ impl<Stream: AsyncRead + AsyncWrite + Unpin> Connection<Stream> {
         .await?;
         let item_return = client.and_then(|client| {
             let source = resolve_command(&split_arguments(&request.frame)).ok()?.get_pop_source()?;
-            Some((client, source.build_return(&reply)?))
+            Some((client, source.build_return(&reply, pop_version.get())?))
         });
         let output = &mut self.socket.output;
         if !reply.is_empty() {

@@ -14,7 +14,7 @@ use rushkv_resp::{
 use rushkv_session::{
     Action, Endpoint, KeyspaceCommand, NOT_AUTHENTICATED_ERROR, needs_authentication, needs_earlier_replies,
 };
-use rushkv_types::{Slot, compute_slot};
+use rushkv_types::{Slot, Version, compute_slot};
 
 use super::backends::Backends;
 use super::blocking::{BlockedCommand, BlockingPhase, INPUT_ENDED_ERROR, InputState};
@@ -248,13 +248,14 @@ impl Session {
     }
 
     /// Executes a request for which [`Self::dispatch_request`] has returned [`Dispatch::Exclusive`], and returns its
-    /// reply, which starts at `reply_offset`. A command that blocks sets `phase`, and ends when `input_state` changes.
+    /// reply, which starts at `reply_offset`. A command that blocks sets `phase` and `pop_version`, and ends when `input_state` changes.
     pub async fn execute_exclusive_request(
         &mut self,
         frame: &[u8],
         reply_offset: u64,
         input_state: &Cell<InputState>,
         phase: &Cell<BlockingPhase>,
+        pop_version: &Cell<Version>,
     ) -> Vec<u8> {
         let arguments = split_arguments(frame);
         let command = resolve_command(&arguments).expect("dispatch_request has resolved the command");
@@ -263,7 +264,7 @@ impl Session {
         self.requests.has_new_write |= is_write || matches!(command.spec.name, "flushall" | "flushdb");
         let timing = metrics.begin_request(command.spec, is_write);
         metrics.finish_pass();
-        let result = self.execute_exclusive_command(command, frame, input_state, phase).await;
+        let result = self.execute_exclusive_command(command, frame, input_state, phase, pop_version).await;
         metrics.finish_request(timing.filter(|_| command.get_blocking_condition().is_none()));
         let reply = match result {
             Ok(()) => std::mem::take(&mut self.reply),
@@ -282,6 +283,7 @@ impl Session {
         frame: &[u8],
         input_state: &Cell<InputState>,
         phase: &Cell<BlockingPhase>,
+        pop_version: &Cell<Version>,
     ) -> CommandResult {
         let Some(action) = self.handle_command(command, frame)? else { return Ok(()) };
         match (action, self.client.clone()) {
@@ -304,6 +306,7 @@ impl Session {
                     protocol: self.state.protocol,
                     input_state,
                     phase,
+                    pop_version,
                     was_interrupted: false,
                 };
                 let result = blocked.execute_command(command, frame).await;

@@ -203,8 +203,9 @@ impl WriteGuard<'_> {
             core.abandon_write(id);
             let result = self.call.receiver.try_recv().ok()?;
             let reply = self.pop_source.zip(result.as_ref().ok());
-            let Some(item_return) = reply.and_then(|(source, reply)| source.build_return(&reply.bytes))
-            else {
+            let Some(item_return) = reply.and_then(|(source, reply)| {
+                source.build_return(&reply.bytes, rushkv_types::Version(reply.version))
+            }) else {
                 return Some(result);
             };
             core.return_items(item_return);

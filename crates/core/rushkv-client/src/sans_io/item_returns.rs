@@ -4,8 +4,7 @@
 
 use rushkv_commands::{ItemReturn, PopSource};
 use rushkv_resp::native::Envelope;
-use rushkv_resp::{encode_request, split_arguments};
-use rushkv_types::Instant;
+use rushkv_types::{Instant, Version};
 
 use super::calls::{CallIndex, Owner};
 use super::{CallResult, ClientCore, Request, WriteId};
@@ -31,21 +30,14 @@ impl<Token> ClientCore<Token> {
     /// Executes `item_return` exactly once, and before any later call of its slot. The routes must be known.
     pub fn return_items(&mut self, item_return: ItemReturn) {
         let guard = self.block_slot(item_return.slot, &item_return.command);
-        let (partition, mut command) = (self.get_partition_index(item_return.slot).to_string(), Vec::new());
-        // The server cancels this form if the key has been deleted since the pop.
-        let prefix = [&b"RKV.PARTITION"[..], partition.as_bytes(), b"RETURN"];
-        encode_request(&mut command, &[&prefix[..], &split_arguments(&item_return.command)].concat());
-        self.unsent_returns.push(UnsentReturn {
-            item_return: ItemReturn { command, ..item_return },
-            guard,
-            envelope: None,
-        });
+        self.unsent_returns.push(UnsentReturn { item_return, guard, envelope: None });
     }
 
     /// Returns the items in the `result` of a pop from `source`. Returns whether there are any.
     pub(super) fn return_popped_items(&mut self, source: Option<PopSource>, result: &CallResult<'_>) -> bool {
         let reply = source.zip(result.as_ref().ok());
-        let item_return = reply.and_then(|(source, reply)| source.build_return(reply.bytes));
+        let item_return =
+            reply.and_then(|(source, reply)| source.build_return(reply.bytes, Version(reply.version)));
         item_return.map(|item_return| self.return_items(item_return)).is_some()
     }
 

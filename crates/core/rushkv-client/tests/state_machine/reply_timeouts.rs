@@ -90,10 +90,7 @@ fn items_of_an_uncertain_pop_are_returned_once_if_its_fence_shows_that_it_was_ex
         cluster.move_primary(partition, (partition + 1) % 6);
         cluster.advance_time(2_000);
         let mut item_return = Vec::new();
-        encode_request(
-            &mut item_return,
-            &["RKV.PARTITION", &partition.to_string(), "RETURN", "LPUSH", "a", "item"],
-        );
+        encode_request(&mut item_return, &["RKV.RETURN", "a", "101", "LPUSH", "a", "item"]);
         assert_eq!(cluster.partitions[partition].log, vec![item_return; usize::from(is_executed)]);
     }
 }

@@ -7,6 +7,7 @@ use rushkv_types::Version;
 use crate::context::Environment;
 use crate::mutation::MutationBuffer;
 use crate::once::{Admission, SessionSlot};
+use crate::pop_records::cancel_partition_returns;
 use crate::view::{Miss, View};
 
 /// The result of [`admit_clear`].
@@ -44,6 +45,7 @@ pub fn admit_clear(
             }
         }
     }
+    cancel_partition_returns(view, environment, mutations)?;
     reply.extend_from_slice(OK_REPLY);
     Ok(ClearAdmission::Execute)
 }

@@ -92,6 +92,7 @@ fn pop_list_item(context: &mut Context<'_>, key: &[u8], end: End) -> Result<bool
     context.reply.write_array_header(2);
     context.reply.write_bulk(key);
     context.reply.write_bulk(items[0].value);
+    context.record_pop(key)?;
     Ok(true)
 }
 
@@ -109,6 +110,7 @@ fn pop_scored_member(context: &mut Context<'_>, key: &[u8], is_max: bool) -> Res
         context.reply.write_array_header(3);
         context.reply.write_bulk(key);
         sorted_sets::pop_member_run(context, &set, is_max, 1, false)?;
+        context.record_pop(key)?;
     }
     Ok(set.member_count > 0)
 }
@@ -146,16 +148,23 @@ pub(crate) fn execute_brpoplpush(context: &mut Context<'_>, arguments: &[&[u8]])
     move_item(context, arguments, [End::Right, End::Left])
 }
 
+fn finish_multi_pop(context: &mut Context<'_>, popped_key: Option<&[u8]>) -> Result {
+    match popped_key {
+        Some(key) => context.record_pop(key),
+        None => finish_attempt(context, false),
+    }
+}
+
 pub(crate) fn execute_blmpop(context: &mut Context<'_>, arguments: &[&[u8]]) -> Result {
     let pop = MultiPop::parse_arguments(&arguments[2..], lists::parse_end)?;
     parse_timeout(arguments[1])?;
-    let has_replied = lists::pop_from_first_list(context, &pop)?;
-    finish_attempt(context, has_replied)
+    let popped_key = lists::pop_from_first_list(context, &pop)?;
+    finish_multi_pop(context, popped_key)
 }
 
 pub(crate) fn execute_bzmpop(context: &mut Context<'_>, arguments: &[&[u8]]) -> Result {
     let pop = MultiPop::parse_arguments(&arguments[2..], sorted_sets::parse_is_max)?;
     parse_timeout(arguments[1])?;
-    let has_replied = sorted_sets::pop_from_first_set(context, &pop)?;
-    finish_attempt(context, has_replied)
+    let popped_key = sorted_sets::pop_from_first_set(context, &pop)?;
+    finish_multi_pop(context, popped_key)
 }

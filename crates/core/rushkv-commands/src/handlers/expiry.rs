@@ -76,13 +76,13 @@ pub(super) fn set_deadline(
     key: &[u8],
     header: Header<'_>,
     expires_at: Option<WallTime>,
-) {
+) -> Result {
     let header = Header { expires_at, ..header };
     if header.is_expired(context.environment.now) {
-        context.delete_key(key, &header);
-    } else {
-        context.put_header(Key::from_user(key), header);
+        return context.delete_key(key, Some(header));
     }
+    context.put_header(Key::from_user(key), header);
+    if header.object_type.is_queue() { context.record_queue_deadline(key, expires_at) } else { Ok(()) }
 }
 
 fn expire_key(
@@ -121,7 +121,7 @@ fn expire_key(
     let header = header.filter(|_| is_permitted);
     if let Some(header) = header {
         format.require_precise_deadline(amount, &context.environment)?;
-        set_deadline(context, arguments[1], header, Some(deadline));
+        set_deadline(context, arguments[1], header, Some(deadline))?;
     }
     context.reply.write_integer(header.is_some().into());
     Ok(())
@@ -146,7 +146,7 @@ pub(crate) fn execute_pexpireat(context: &mut Context<'_>, arguments: &[&[u8]]) 
 pub(crate) fn execute_persist(context: &mut Context<'_>, arguments: &[&[u8]]) -> Result {
     let header = context.get_header(arguments[1])?.filter(|header| header.expires_at.is_some());
     if let Some(header) = header {
-        set_deadline(context, arguments[1], header, None);
+        set_deadline(context, arguments[1], header, None)?;
     }
     context.reply.write_integer(header.is_some().into());
     Ok(())

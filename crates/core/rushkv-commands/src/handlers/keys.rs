@@ -15,11 +15,10 @@ pub(crate) fn execute_del(context: &mut Context<'_>, arguments: &[&[u8]]) -> Res
     let mut deleted_keys = ArgumentMap::new();
     let mut deleted_count = 0;
     for &key in &arguments[1..] {
-        if let Some(header) = context.get_header(key)?
-            && deleted_keys.insert_value(key, ())
-        {
-            context.delete_key(key, &header);
-            deleted_count += 1;
+        if deleted_keys.insert_value(key, ()) {
+            let header = context.get_header(key)?;
+            context.delete_key(key, header)?;
+            deleted_count += u64::from(header.is_some());
         }
     }
     context.reply.write_unsigned(deleted_count);
@@ -85,7 +84,7 @@ fn rename_key(
     let header = context.get_header(source)?.ok_or("ERR no such key")?;
     let is_copied = copy_key(context, (source, header), destination, may_replace)?;
     if is_copied {
-        context.delete_key(source, &header);
+        context.delete_key(source, Some(header))?;
     }
     Ok(is_copied)
 }
@@ -99,8 +98,7 @@ fn copy_key(
 ) -> Result<bool> {
     match context.get_header(destination)? {
         Some(_) if !may_replace || source == destination => return Ok(false),
-        Some(replaced_header) => context.delete_key(destination, &replaced_header),
-        None => {}
+        replaced_header => context.delete_key(destination, replaced_header)?,
     }
     let destination = Key::from_user(destination);
     let scan = ElementScan {

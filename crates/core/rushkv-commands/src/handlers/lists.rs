@@ -92,20 +92,23 @@ pub(crate) fn execute_rpop(context: &mut Context<'_>, arguments: &[&[u8]]) -> Re
     pop_values(context, arguments, End::Right)
 }
 
-/// Pops from the first of the keys that exists, and replies. Returns false, without a reply, if none exists.
-pub(super) fn pop_from_first_list(context: &mut Context<'_>, pop: &MultiPop<'_, End>) -> Result<bool> {
+/// Pops from the first of the keys that exists, replies, and returns that key. Has no reply if none exists.
+pub(super) fn pop_from_first_list<'k>(
+    context: &mut Context<'_>,
+    pop: &MultiPop<'k, End>,
+) -> Result<Option<&'k [u8]>> {
     for key in pop.keys {
         if let Some(items) = pop_from_key(context, key, pop.end, pop.count)? {
             context.reply.write_array_header(2);
             context.reply.write_bulk(key);
-            return write_items(context, &items).and(Ok(true));
+            return write_items(context, &items).and(Ok(Some(key)));
         }
     }
-    Ok(false)
+    Ok(None)
 }
 
 pub(crate) fn execute_lmpop(context: &mut Context<'_>, arguments: &[&[u8]]) -> Result {
-    if !pop_from_first_list(context, &MultiPop::parse_arguments(&arguments[1..], parse_end)?)? {
+    if pop_from_first_list(context, &MultiPop::parse_arguments(&arguments[1..], parse_end)?)?.is_none() {
         context.reply.write_null_array();
     }
     Ok(())

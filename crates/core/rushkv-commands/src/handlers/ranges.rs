@@ -123,7 +123,9 @@ fn remove_range(context: &mut Context<'_>, arguments: &[&[u8]], range_type: Rang
     let selection = Selection::from_bounds(Bounds::parse_arguments(range_type, arguments[2], arguments[3])?);
     let set = context.open_collection(arguments[1], SortedSet)?;
     if selection.predict_count(set.member_count) == Some(set.member_count) {
-        context.get_header(arguments[1])?.iter().for_each(|header| context.delete_key(arguments[1], header));
+        context
+            .get_header(arguments[1])?
+            .inspect(|header| context.mutations.push_key_deletion(set.key, header));
         context.reply.write_unsigned(set.member_count);
         return Ok(());
     }

@@ -233,21 +233,24 @@ pub(super) fn parse_is_max(argument: &[u8]) -> Result<bool> {
     }
 }
 
-/// Pops from the first of the keys that exists, and replies. Returns false, without a reply, if none exists.
-pub(super) fn pop_from_first_set(context: &mut Context<'_>, pop: &MultiPop<'_, bool>) -> Result<bool> {
+/// Pops from the first of the keys that exists, replies, and returns that key. Has no reply if none exists.
+pub(super) fn pop_from_first_set<'k>(
+    context: &mut Context<'_>,
+    pop: &MultiPop<'k, bool>,
+) -> Result<Option<&'k [u8]>> {
     for key in pop.keys {
         let set = context.open_collection(key, SortedSet)?;
         if set.member_count > 0 {
             context.reply.write_array_header(2);
             context.reply.write_bulk(key);
-            return pop_members(context, &set, pop.end, pop.count, true).and(Ok(true));
+            return pop_members(context, &set, pop.end, pop.count, true).and(Ok(Some(key)));
         }
     }
-    Ok(false)
+    Ok(None)
 }
 
 pub(crate) fn execute_zmpop(context: &mut Context<'_>, arguments: &[&[u8]]) -> Result {
-    if !pop_from_first_set(context, &MultiPop::parse_arguments(&arguments[1..], parse_is_max)?)? {
+    if pop_from_first_set(context, &MultiPop::parse_arguments(&arguments[1..], parse_is_max)?)?.is_none() {
         context.reply.write_null_array();
     }
     Ok(())

@@ -115,12 +115,13 @@ fn replace_value(
     old_header: Option<Header<'_>>,
     value: &[u8],
     expires_at: Option<WallTime>,
-) {
-    let key = Key::from_user(key);
-    if let Some(old_header) = old_header {
-        context.mutations.push_element_deletion(key, &old_header);
+) -> Result {
+    if let Some(old_header) = old_header.filter(|header| header.member_count > 0) {
+        context.mutations.push_element_deletion(Key::from_user(key), &old_header);
+        context.cancel_item_returns(key)?;
     }
-    context.put_string(key, value, expires_at);
+    context.put_string(Key::from_user(key), value, expires_at);
+    Ok(())
 }
 
 /// Changes the value of a string that may be absent, and keeps its expiry.
@@ -156,11 +157,11 @@ fn set_value(
         return Ok(());
     }
     if deadline.is_some_and(|deadline| deadline <= context.environment.now) {
-        old_header.iter().for_each(|header| context.delete_key(key, header));
+        context.delete_key(key, old_header)?;
     } else {
         let kept_deadline =
             old_header.filter(|_| options.expiry == ExpiryOption::Keep).and_then(|header| header.expires_at);
-        replace_value(context, key, old_header, value, deadline.or(kept_deadline));
+        replace_value(context, key, old_header, value, deadline.or(kept_deadline))?;
     }
     Ok(())
 }
@@ -194,14 +195,16 @@ pub(crate) fn execute_getset(context: &mut Context<'_>, arguments: &[&[u8]]) -> 
 
 pub(crate) fn execute_getdel(context: &mut Context<'_>, arguments: &[&[u8]]) -> Result {
     if let Some(header) = write_value(context, arguments[1])? {
-        context.delete_key(arguments[1], &header);
+        context.delete_key(arguments[1], Some(header))?;
     }
     Ok(())
 }
 
 pub(crate) fn execute_delifeq(context: &mut Context<'_>, arguments: &[&[u8]]) -> Result {
     let header = get_string(context, arguments[1])?.filter(|header| header.value == arguments[2]);
-    header.iter().for_each(|header| context.delete_key(arguments[1], header));
+    if header.is_some() {
+        context.delete_key(arguments[1], header)?;
+    }
     context.reply.write_integer(header.is_some().into());
     Ok(())
 }
@@ -211,7 +214,7 @@ pub(crate) fn execute_getex(context: &mut Context<'_>, arguments: &[&[u8]]) -> R
     let deadline = expiry.compute_deadline(&context.environment, "getex")?;
     let Some(header) = write_value(context, arguments[1])? else { return Ok(()) };
     if deadline.is_some() || (expiry == ExpiryOption::Persist && header.expires_at.is_some()) {
-        set_deadline(context, arguments[1], header, deadline);
+        set_deadline(context, arguments[1], header, deadline)?;
     }
     Ok(())
 }
@@ -246,7 +249,7 @@ fn set_pairs(context: &mut Context<'_>, pairs: &[&[u8]]) -> Result {
     for &[key, value] in pairs.as_chunks().0.iter().rev() {
         if written_keys.insert_value(key, ()) {
             let old_header = context.get_replaced_header(key)?;
-            replace_value(context, key, old_header, value, None);
+            replace_value(context, key, old_header, value, None)?;
         }
     }
     Ok(())

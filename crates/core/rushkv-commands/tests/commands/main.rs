@@ -8,6 +8,7 @@ mod doubtful_time;
 mod generator;
 mod guarantees;
 mod hot_paths;
+mod item_returns;
 mod limits;
 mod lists;
 mod once_records;

@@ -2,7 +2,6 @@
 
 pub(crate) mod abandoned_pops;
 mod clock_checks;
-pub(crate) mod deleted_queues;
 pub(crate) mod forwarded_scans;
 pub(crate) mod input_ages;
 pub(crate) mod keyspace_scope;

@@ -103,7 +103,6 @@ impl Server {
                     let ItemReturn { slot, command } = item_return.clone();
                     let origin = Origin {
                         destination: Destination::Return(id),
-                        is_item_return: true,
                         ..Origin::new_ordered(PEER_CONNECTION_ID)
                     };
                     let result = visit_commands(&command, |commands| {

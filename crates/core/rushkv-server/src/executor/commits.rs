@@ -327,8 +327,10 @@ impl Server {
             WriteOutcome::Committed => !self.has_client_left(host, reply.origin.connection),
             _ => false,
         };
-        let item_return =
-            reply.pop_source.filter(|_| !is_received).and_then(|source| source.build_return(&reply.bytes));
+        let item_return = reply
+            .pop_source
+            .filter(|_| !is_received)
+            .and_then(|source| source.build_return(&reply.bytes, reply.reported_version));
         item_return
             .map(|item_return| self.undelivered_items.add_return(partition, entry, item_return))
             .is_some()

@@ -290,13 +290,8 @@ impl Server {
     ) -> Option<Wait> {
         let header @ RequestHeader { partition, .. } = &request.header;
         let mut reply = std::mem::take(&mut self.reply_buffer);
-        let (uncommitted_count, write_count) = (self.uncommitted.get_reply_count(), self.counters.writes);
+        let uncommitted_count = self.uncommitted.get_reply_count();
         let wait = match header.operation {
-            Operation::Command if self.deleted_queues.cancels_return(request) => {
-                host.count_event("server_item_return_cancelled");
-                self.send_reply(host, header.origin, Version::NONE, b":0\r\n");
-                None
-            }
             Operation::Command => self.execute_body(
                 host,
                 request,
@@ -324,10 +319,6 @@ impl Server {
                 None
             }
         };
-        if wait.is_none() && (header.operation == Operation::Clear || request.is_write()) {
-            let is_logged = self.counters.writes > write_count || header.operation == Operation::Clear;
-            self.deleted_queues.record_write(request, &reply, is_logged);
-        }
         self.recycle_reply_buffer(reply);
         // A request that waits for a commit enters the slow log with its reply.
         if wait.is_none() && self.uncommitted.get_reply_count() == uncommitted_count {

@@ -58,8 +58,6 @@ pub(crate) struct Origin {
     pub late_at: Instant,
     /// Whether the client accepts the answer of a backup, and the request was sent to one.
     pub read_mode: ReadMode,
-    /// Whether the request puts popped items back. See [`crate::compat::deleted_queues`].
-    pub is_item_return: bool,
     pub watch_role: WatchRole,
     /// Present for a RESP request with keys.
     pub pipeline_position: Option<PipelinePosition>,
@@ -74,7 +72,6 @@ impl Origin {
             timing: None,
             late_at: Instant::NEVER,
             read_mode: ReadMode::Primary,
-            is_item_return: false,
             watch_role: WatchRole::None,
             pipeline_position: None,
         }

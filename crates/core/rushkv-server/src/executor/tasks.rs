@@ -423,9 +423,6 @@ impl Server {
     ) -> CommandResult {
         let partition = self.parse_partition(arguments[1])?;
         match arguments {
-            [_, _, name, command @ ..] if name.eq_ignore_ascii_case(b"return") && !command.is_empty() => {
-                return self.submit_item_return(host, origin, envelope, command);
-            }
             [_, _, name] if name.eq_ignore_ascii_case(b"fence") => {
                 return self.submit_fence(host, origin, partition, envelope);
             }

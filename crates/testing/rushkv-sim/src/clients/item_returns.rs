@@ -32,6 +32,8 @@ impl Clients {
             };
             let words: Vec<_> = arguments
                 .into_iter()
+                // The history has the push inside `RKV.RETURN`. A cancelled return is one without effect.
+                .skip(3)
                 .filter_map(|word| if let Reply::Text(text) = word { Some(text) } else { None })
                 .collect();
             // The sessions of scripts are not part of the history.

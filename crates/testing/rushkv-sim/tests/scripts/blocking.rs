@@ -314,9 +314,12 @@ fn pop_behind_unread_replies_takes_no_element_before_they_are_written() {
 
 #[test]
 fn element_does_not_return_to_a_list_that_was_deleted_during_its_pop() {
-    for (command, expected_length) in
-        [("DEL {q}", "0"), ("RKV.PARTITION 0 FLUSHALL", "0"), ("DEL {q}:other", "1")]
-    {
+    for (command, expected_length) in [
+        ("DEL {q}", "0"),
+        ("RKV.PARTITION 0 FLUSHALL", "0"),
+        (r#"EVAL "redis.call('DEL', KEYS[1])" 1 {q}"#, "0"),
+        ("DEL {q}:other", "1"),
+    ] {
         let mut script = Script::start_cluster(1, |_| {});
         let consumer = block_session(&mut script, "BLPOP {q} 0");
         script.inject_fault(&script.get_members(), FaultKind::SlowDiskMs(10), 1_000);
@@ -329,23 +332,25 @@ fn element_does_not_return_to_a_list_that_was_deleted_during_its_pop() {
         script.read_session_text(deleter);
         script.run_for(100);
         assert_eq!(script.execute_in_session(producer, "LLEN {q}"), expected_length, "{command}");
-        // The deletion does not concern the items of a later pop.
-        script.send_lines(producer, "RPUSH {q} b\nBRPOP {q} 0");
-        _ = [(); 2].map(|()| script.read_session_text(producer));
-        assert_ne!(script.execute_in_session(producer, "RKV.PARTITION 0 RETURN RPUSH {q} b"), "0");
-        script.execute_in_session(producer, "DEL {q}");
-        assert_eq!(script.execute_in_session(producer, "RKV.PARTITION 0 RETURN RPUSH {q} b"), "0");
     }
 }
 
 #[test]
-#[should_panic(expected = "the element has recreated the list")]
-fn known_issue_element_returns_to_a_list_that_a_script_has_deleted() {
-    let mut script = Script::start_cluster(1, |_| {});
-    let session = script.open_session(script.get_primary());
+fn deletion_and_deadline_of_an_emptied_list_survive_a_change_of_primary() {
     let deletion = r#"EVAL "redis.call('DEL', KEYS[1])" 1 {q}"#;
-    for command in ["RPUSH {q} a", "BLPOP {q} 0", deletion, "RKV.PARTITION 0 RETURN LPUSH {q} a"] {
-        script.execute_in_session(session, command);
+    for (write, expected_deadline) in [(deletion, "-2"), ("DEL {q}:other", "4000000000000")] {
+        let mut script = Script::start_cluster(1, |_| {});
+        let primary = script.get_primary();
+        let session = script.open_session(primary);
+        script.execute_in_session(session, "RPUSH {q} a");
+        script.execute_in_session(session, "PEXPIREAT {q} 4000000000000");
+        let version: u64 = script.execute_in_session(session, "RKV.VERSION {q}").parse().unwrap();
+        script.execute_in_session(session, "BLPOP {q} 0");
+        script.execute_in_session(session, write);
+        script.inject_fault(&[primary], FaultKind::Freeze, 10_000);
+        script.run_for(5_000);
+        let session = script.open_session(script.get_primary());
+        script.execute_in_session(session, &format!("RKV.RETURN {{q}} {} LPUSH {{q}} a", version + 1));
+        assert_eq!(script.execute_in_session(session, "PEXPIRETIME {q}"), expected_deadline, "{write}");
     }
-    assert_eq!(script.execute_in_session(session, "LLEN {q}"), "0", "the element has recreated the list");
 }

@@ -1,0 +1,177 @@
+//! The records that decide whether the items of a blocking pop may return, and with which deadline.
+//!
+//! The user keys do not show that: a pop of the last item deletes its key and its deadline, and `DEL` then finds nothing. So a
+//! blocking pop keeps a hidden record of its key, and one of its partition. A deletion or a flush raises the version in
+//! the record, and `RKV.RETURN` needs both. Other commands read the record of a key only if that of the partition exists.
+//!
+//! | Record | Name | Value |
+//! |---|---|---|
+//! | partition | `p` | the version of the oldest pop that may return, 0 |
+//! | key | `q`, key | the same version, the latest deadline of the key or 0 |
+
+use rushkv_types::{Version, WallTime};
+
+use crate::arguments::parse_count;
+use crate::command::resolve_command;
+use crate::context::{Context, Environment};
+use crate::error::{CORRUPT_DATA, NOT_AN_INTEGER, Result, SYNTAX_ERROR, fail_with};
+use crate::mutation::{Change, MutationBuffer};
+use crate::once::ONCE_RETENTION_MS;
+use crate::view::{Header, Key, Keyspace, Miss, ObjectType, View};
+
+pub(crate) const PARTITION_RECORD_KEY: Key<'static> = Key { keyspace: Keyspace::Hidden, name: b"p" };
+/// A record outlives each of its pops by at least this time.
+const RETENTION_MS: u64 = ONCE_RETENTION_MS;
+/// A busy queue extends its records once in this time.
+const EXTENSION_INTERVAL_MS: u64 = 60_000;
+
+#[derive(Clone, Copy, PartialEq)]
+struct PopRecord {
+    min_pop_version: Version,
+    key_deadline: Option<WallTime>,
+    retained_until: WallTime,
+}
+
+fn build_record_name(key: &[u8]) -> Vec<u8> {
+    [b"q", key].concat()
+}
+
+impl PopRecord {
+    /// A record that has expired is still valid, because it is maintained until the sweep deletes it.
+    fn read_record(view: &dyn View, key: Key<'_>) -> std::result::Result<Option<Self>, Miss> {
+        Ok(view.get_header(key)?.and_then(|header| {
+            let (&[version, deadline], []) = header.value.as_chunks() else { return None };
+            Some(Self {
+                min_pop_version: Version(u64::from_le_bytes(version)),
+                key_deadline: Some(u64::from_le_bytes(deadline)).filter(|&deadline| deadline > 0),
+                retained_until: header.expires_at?,
+            })
+        }))
+    }
+
+    fn put_record(self, key: Key<'_>, environment: &Environment, mutations: &mut MutationBuffer) {
+        let fields = [self.min_pop_version.0, self.key_deadline.unwrap_or(0)].map(u64::to_le_bytes);
+        let header = Header {
+            object_type: ObjectType::String,
+            expires_at: Some(self.retained_until),
+            version: environment.get_write_version(),
+            member_count: 0,
+            value: fields.as_flattened(),
+        };
+        mutations.push_change(key, Change::PutHeader(header));
+    }
+
+    fn is_key_expired(self, environment: &Environment) -> bool {
+        self.key_deadline.is_some_and(|deadline| deadline <= environment.now)
+    }
+
+    /// Returns the record after a deletion by the current request.
+    fn cancel_returns(self, environment: &Environment) -> Self {
+        Self { min_pop_version: environment.get_write_version() + 1, key_deadline: None, ..self }
+    }
+}
+
+/// Cancels the returns of all earlier pops of the partition.
+pub(crate) fn cancel_partition_returns(
+    view: &dyn View,
+    environment: &Environment,
+    mutations: &mut MutationBuffer,
+) -> std::result::Result<(), Miss> {
+    if let Some(record) = PopRecord::read_record(view, PARTITION_RECORD_KEY)? {
+        record.cancel_returns(environment).put_record(PARTITION_RECORD_KEY, environment, mutations);
+    }
+    Ok(())
+}
+
+impl Context<'_> {
+    /// Records that the current command, a blocking pop, has taken items from `key`.
+    pub(crate) fn record_pop(&mut self, key: &[u8]) -> Result {
+        let key_deadline = self.get_header(key)?.and_then(|header| header.expires_at);
+        let (name, environment) = (build_record_name(key), self.environment);
+        let min_retained_until = environment.get_ttl_origin().saturating_add(RETENTION_MS);
+        let records = [(PARTITION_RECORD_KEY, None), (Key::from_hidden(&name), key_deadline)]
+            .map(|(key, deadline)| (key, deadline, PopRecord::read_record(self.view, key)));
+        for (record_key, key_deadline, old_record) in records {
+            let old_record = old_record?.filter(|record| !record.is_key_expired(&environment));
+            let record = PopRecord {
+                min_pop_version: old_record
+                    .map_or(environment.get_write_version(), |old| old.min_pop_version),
+                key_deadline,
+                retained_until: (old_record.map(|old| old.retained_until))
+                    .filter(|&time| time >= min_retained_until)
+                    .unwrap_or(min_retained_until.saturating_add(EXTENSION_INTERVAL_MS)),
+            };
+            if old_record != Some(record) {
+                record.put_record(record_key, &environment, self.mutations);
+            }
+        }
+        Ok(())
+    }
+
+    /// Cancels the returns of earlier pops of `key`, which the current command deletes or replaces. It may be absent.
+    pub(crate) fn cancel_item_returns(&mut self, key: &[u8]) -> Result {
+        self.update_pop_record(key, PopRecord::cancel_returns)
+    }
+
+    /// Records the new deadline of `key`, which its popped items share.
+    pub(crate) fn record_queue_deadline(&mut self, key: &[u8], key_deadline: Option<WallTime>) -> Result {
+        self.update_pop_record(key, |record, environment| {
+            let record =
+                if record.is_key_expired(environment) { record.cancel_returns(environment) } else { record };
+            PopRecord { key_deadline, ..record }
+        })
+    }
+
+    fn update_pop_record(
+        &mut self,
+        key: &[u8],
+        update: impl FnOnce(PopRecord, &Environment) -> PopRecord,
+    ) -> Result {
+        if self.view.get_header(PARTITION_RECORD_KEY)?.is_some() {
+            let name = build_record_name(key);
+            if let Some(record) = PopRecord::read_record(self.view, Key::from_hidden(&name))? {
+                update(record, &self.environment).put_record(
+                    Key::from_hidden(&name),
+                    &self.environment,
+                    self.mutations,
+                );
+            }
+        }
+        Ok(())
+    }
+}
+
+/// `RKV.RETURN key pop_version command...` runs the push that undoes a blocking pop, unless `key` has been deleted or has
+/// expired since. It then replies with 0. A key that the push creates gets its former deadline.
+pub(crate) fn execute_return(context: &mut Context<'_>, arguments: &[&[u8]]) -> Result {
+    let (key, push) = (arguments[1], resolve_command(&arguments[3..])?);
+    let pop_version = Version(parse_count(arguments[2], 0, NOT_AN_INTEGER)?);
+    if !matches!(push.spec.name, "lpush" | "rpush" | "zadd") || push.arguments[1] != key {
+        return fail_with(SYNTAX_ERROR);
+    }
+    let name = build_record_name(key);
+    let records =
+        [PARTITION_RECORD_KEY, Key::from_hidden(&name)].map(|key| PopRecord::read_record(context.view, key));
+    let (Some(partition_record), Some(record)) = (records[0]?, records[1]?) else {
+        return fail_with(format!("ERR the key has had no blocking pop in the last {RETENTION_MS} ms"));
+    };
+    if pop_version < partition_record.min_pop_version.max(record.min_pop_version)
+        || context.environment.has_passed(record.key_deadline)?
+    {
+        context.reply.write_integer(0);
+        return Ok(());
+    }
+    let (is_created, mutation_offset) = (context.get_header(key)?.is_none(), context.mutations.mark_offset());
+    context.run_handler(push)?;
+    if is_created && record.key_deadline.is_some() {
+        let mut encoded_header = Vec::new();
+        for mutation in context.mutations.iter_from(mutation_offset) {
+            if let Change::PutHeader(header) = mutation.change {
+                Header { expires_at: record.key_deadline, ..header }.encode_into(&mut encoded_header);
+            }
+        }
+        context
+            .put_header(Key::from_user(key), Header::decode_from(&encoded_header).map_err(|_| CORRUPT_DATA)?);
+    }
+    Ok(())
+}

@@ -1,0 +1,76 @@
+//! `RKV.RETURN` after the writes that can follow a blocking pop.
+
+use rushkv_commands::{Environment, MutationBuffer, admit_clear};
+
+use crate::partition::Partition;
+
+/// Runs `writes`, where `+N` advances the time by N ms and `POP` is a blocking pop of `a`. Then returns `a`, and gives the
+/// replies of `LRANGE` and `PTTL`.
+fn describe_list_after_return(writes: &[&str]) -> String {
+    let (mut partition, mut pop_version) = (Partition::default(), 0);
+    (partition.now, partition.is_cold) = (1_000_000, true);
+    for &write in writes {
+        if let Some(duration_ms) = write.strip_prefix('+') {
+            partition.now += duration_ms.parse::<u64>().unwrap();
+        } else if write == "POP" {
+            assert_eq!(partition.run_line("BLPOP q 0"), "*2 $1 q $1 a");
+            pop_version = partition.outcome_version.0;
+        } else {
+            assert!(!partition.run_line(write).starts_with('-'), "{write}");
+        }
+    }
+    partition.run_line(&format!("RKV.RETURN q {pop_version} LPUSH q a"));
+    format!("{} {}", partition.run_line("LRANGE q 0 -1"), partition.run_line("PTTL q"))
+}
+
+#[test]
+fn deletion_or_expiry_cancels_the_return() {
+    for writes in [
+        &["RPUSH q a", "POP", "DEL q q"][..],
+        &["RPUSH q a", "POP", "EVAL redis.call('UNLINK',KEYS[1]) 1 q"],
+        &["RPUSH q a b", "POP", "RENAME q other"],
+        &["RPUSH q a b", "POP", "PEXPIRE q 0"],
+        &["RPUSH q a b", "POP", "SET q value PX 5", "+5"],
+        &["RPUSH q a", "POP", "ZUNIONSTORE q 1 other"],
+        &["RPUSH q a", "PEXPIRE q 5", "POP", "+5"],
+        &["RPUSH q a b", "POP", "PEXPIRE q 5", "+5"],
+        &["RPUSH q a", "POP", "DEL q", "RPUSH q b", "BLPOP q 0"],
+        &["RPUSH q a", "PEXPIRE q 5", "POP", "+5", "RPUSH q b", "BLPOP q 0"],
+        &["RPUSH q a", "PEXPIRE q 5", "POP", "+5", "RPUSH q b", "PEXPIRE q 50", "LPOP q"],
+    ] {
+        assert_eq!(describe_list_after_return(writes), "*0 :-2", "{writes:?}");
+    }
+}
+
+#[test]
+fn item_returns_with_the_latest_deadline_of_its_key() {
+    for (writes, expected) in [
+        (&["RPUSH q a", "POP", "DEL other", "+599000"][..], "*1 $1 a :-1"),
+        (&["RPUSH q b", "BLPOP q 0", "DEL q", "RPUSH q a", "POP"], "*1 $1 a :-1"),
+        (&["RPUSH q a", "PEXPIRE q 50", "POP", "+20"], "*1 $1 a :30"),
+        (&["RPUSH q a b", "POP", "PEXPIRE q 50", "LPOP q"], "*1 $1 a :50"),
+        (&["RPUSH q a b", "PEXPIRE q 50", "POP", "PERSIST q", "+60"], "*2 $1 a $1 b :-1"),
+        (&["RPUSH q a b", "POP", "BLMPOP 0 1 q LEFT"], "*1 $1 a :-1"),
+    ] {
+        assert_eq!(describe_list_after_return(writes), expected, "{writes:?}");
+    }
+}
+
+#[test]
+fn flush_cancels_the_return_of_a_member() {
+    let mut partition = Partition::default();
+    partition.check_script(&[
+        ("ZADD q 1 a 2 b", ":2"),
+        ("BZPOPMIN q 0", "*3 $1 q $1 a $1 1"),
+        ("ZREMRANGEBYRANK q 0 -1", ":1"),
+        ("RKV.RETURN q 2 ZADD q NX 1 a", ":1"),
+        ("BZMPOP 0 1 q MIN", "*2 $1 q *1 *2 $1 a $1 1"),
+        ("RKV.RETURN q 5 SET q a", "-ERR syntax error"),
+    ]);
+    partition.version += 1;
+    let environment = Environment { next_version: partition.version, ..Environment::default() };
+    let mut mutations = MutationBuffer::default();
+    admit_clear(&partition, None, &environment, &mut Vec::new(), &mut mutations).unwrap();
+    partition.apply_mutations(&mutations);
+    partition.check_script(&[("RKV.RETURN q 5 ZADD q NX 1 a", ":0"), ("EXISTS q", ":0")]);
+}
