@@ -147,6 +147,12 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} still uses its previous users and certificates"
           runbook: docs/alerts.md#rushkvcredentialsreloadfailed
+      - alert: RushKVCertificateExpiring
+        expr: rushkv_certificate_expiry_timestamp_seconds - time() < 7 * 86400
+        labels: { severity: warning }
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} expires within a week"
+          runbook: docs/alerts.md#rushkvcertificateexpiring
       - alert: RushKVMixedVersions
         expr: count by (job) (count by (job, version) (rushkv_build_info)) > 1
         for: 6h

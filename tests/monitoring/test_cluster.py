@@ -282,6 +282,8 @@ class ClusterTest(unittest.TestCase):
             (directory / "ca.pem").write_text((new_directory / "ca.pem").read_text())
         reload_credentials("reloaded the credentials")
         self.assertEqual(fetch_metrics(*nodes)["credentials_reload_failed"], 0)
+        # Generated certificates end on 4096-01-01.
+        self.assertEqual(fetch_metrics(nodes[0])["certificate_expiry_timestamp_seconds"], 67090118400)
         self.assertEqual(fetch_user_name(inbox), "inbox")
         self.assertRaises(redis.ConnectionError, fetch_user_name, default)
         self.assertRaises(redis.AuthenticationError, connect_user, "default", new_directory / "ca.pem")

@@ -48,6 +48,7 @@ HEALTHY_SERIES: dict[str, int | str] = {
     "rushkv_cluster_copies": 2,
     "rushkv_cluster_copy_sent_bytes": "0+1000x400",
     "rushkv_credentials_reload_failed": 0,
+    "rushkv_certificate_expiry_timestamp_seconds": 8 * 86400,
     'rushkv_build_info{version="1"}': 1,
 }
 NO_LEADER: dict[str, int | str] = {
@@ -85,6 +86,7 @@ CASES: list[tuple[dict[str, int | str], int, str]] = [
     ({"rushkv_cluster_copy_sent_bytes": 1000}, 8, "CopiesStalled"),
     ({"rushkv_cluster_copy_sent_bytes": 0, "rushkv_cluster_copies": 0}, 8, ""),
     ({"rushkv_credentials_reload_failed": 1}, 1, "CredentialsReloadFailed"),
+    ({"rushkv_certificate_expiry_timestamp_seconds": 7 * 86400}, 1, "CertificateExpiring"),
     ({'rushkv_build_info{version="2"}': 1}, 361, "MixedVersions"),
 ]
 

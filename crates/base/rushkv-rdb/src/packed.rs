@@ -14,6 +14,8 @@ pub(crate) enum Packing {
     /// Before Redis 7.
     Ziplist,
     Intset,
+    /// Hashes before Redis 2.6.
+    Zipmap,
 }
 
 impl<'a> Reader<'a> {
@@ -22,6 +24,17 @@ impl<'a> Reader<'a> {
         let string = self.read_string()?;
         let (mut input, mut items) = (Input(&string), Vec::new());
         let mut push_item = |item: Bytes<'a>| self.charge_string(item.len()).map(|()| items.push(item));
+        if packing == Packing::Zipmap {
+            let _approximate_count = input.read_byte()?;
+            while input.0 != [END_MARKER] {
+                let field_length = read_zipmap_length(&mut input)?;
+                push_item(copy_string(&mut input, field_length)?)?;
+                let (value_length, padding_length) = (read_zipmap_length(&mut input)?, input.read_byte()?);
+                push_item(copy_string(&mut input, value_length)?)?;
+                input.read_slice(padding_length.into())?;
+            }
+            return Ok(items);
+        }
         // It is the width of the integers of an intset, and otherwise the size of the string.
         let size = u32::from_le_bytes(input.read_array()?) as usize;
         if packing == Packing::Intset {
@@ -49,6 +62,14 @@ impl<'a> Reader<'a> {
 
 fn copy_string(input: &mut Input<'_>, length: usize) -> Result<Bytes<'static>> {
     Ok(input.read_slice(length)?.to_vec().into())
+}
+
+fn read_zipmap_length(input: &mut Input<'_>) -> Result<usize> {
+    match input.read_byte()? {
+        length @ ..0xfe => Ok(length.into()),
+        0xfe => Ok(u32::from_le_bytes(input.read_array()?) as usize),
+        END_MARKER => Err(INVALID_ENTRY),
+    }
 }
 
 fn read_listpack_entry(input: &mut Input<'_>) -> Result<Bytes<'static>> {

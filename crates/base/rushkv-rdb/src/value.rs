@@ -1,6 +1,6 @@
 //! The encodings of values, by type number.
 
-use crate::packed::Packing::{self, Intset, Listpack, Ziplist};
+use crate::packed::Packing::{self, Intset, Listpack, Ziplist, Zipmap};
 use crate::reader::Reader;
 use crate::{Bytes, Error, Result, Value};
 
@@ -11,6 +11,7 @@ const SORTED_SET_TEXT: u8 = 3;
 pub(crate) const HASH: u8 = 4;
 pub(crate) const SORTED_SET: u8 = 5;
 const MODULE: u8 = 7;
+const HASH_ZIPMAP: u8 = 9;
 const LIST_ZIPLIST: u8 = 10;
 const SET_INTSET: u8 = 11;
 const SORTED_SET_ZIPLIST: u8 = 12;
@@ -51,6 +52,7 @@ impl<'a> Reader<'a> {
             SET_INTSET => Value::Set(self.read_packed(Intset)?),
             SET_LISTPACK => Value::Set(self.read_packed(Listpack)?),
             HASH => Value::Hash(self.read_counted(Self::read_field)?),
+            HASH_ZIPMAP => Value::Hash(self.read_packed_pairs(Zipmap, Ok)?),
             HASH_ZIPLIST => Value::Hash(self.read_packed_pairs(Ziplist, Ok)?),
             HASH_LISTPACK => Value::Hash(self.read_packed_pairs(Listpack, Ok)?),
             SORTED_SET => self.read_sorted_set(Self::read_binary_score)?,
@@ -79,8 +81,8 @@ impl<'a> Reader<'a> {
     /// Skips a value. A large one is not held in memory.
     pub(crate) fn skip_value(&mut self, type_number: u8) -> Result<()> {
         let skip_member: fn(&mut Self) -> Result<()> = match type_number {
-            STRING | LIST_ZIPLIST | SET_INTSET | SET_LISTPACK | HASH_ZIPLIST | HASH_LISTPACK
-            | SORTED_SET_ZIPLIST | SORTED_SET_LISTPACK => return self.skip_string(),
+            STRING | HASH_ZIPMAP | LIST_ZIPLIST | SET_INTSET | SET_LISTPACK | HASH_ZIPLIST
+            | HASH_LISTPACK | SORTED_SET_ZIPLIST | SORTED_SET_LISTPACK => return self.skip_string(),
             LIST | SET | LIST_OF_ZIPLISTS => Self::skip_string,
             LIST_OF_LISTPACKS => |reader| reader.input.skip_lengths(1).and_then(|()| reader.skip_string()),
             HASH => |reader| reader.skip_string().and_then(|()| reader.skip_string()),

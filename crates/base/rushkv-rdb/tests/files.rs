@@ -119,3 +119,15 @@ fn skips_the_nodes_of_a_list_without_decoding_them() {
     assert!(read_entries(file).is_err());
     assert_eq!(FileReader::open(file).unwrap().read_selected_record(|_| false), Ok(None));
 }
+
+#[test]
+fn reads_the_zipmap_encoding() {
+    let (long_value, mut zipmap) =
+        ("x".repeat(300), b"\x02\x04name\x03\x02abc\0\0\x01b\xfe\x2c\x01\0\0\0".to_vec());
+    zipmap.extend(long_value.bytes().chain([0xff]));
+    let length = (0x4000 | zipmap.len() as u16).to_be_bytes();
+    let file = [&b"REDIS0002\xfe\x00\x09\x01k"[..], &length, &zipmap, b"\xff"].concat();
+    let expected =
+        Value::Hash(vec![(to_bytes("name"), to_bytes("abc")), (to_bytes("b"), to_bytes(&long_value))]);
+    assert_eq!(read_entries(&file).unwrap()[&b"k"[..]].value, expected);
+}

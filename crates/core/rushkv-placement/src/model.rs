@@ -3,7 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use rushkv_types::storage::{DiskSpace, SpaceLevel};
-use rushkv_types::{Configuration, Epoch, PartitionId, REPLICA_COUNT, Random, StoreId, StoreState};
+use rushkv_types::{
+    Configuration, Epoch, PartitionId, REPLICA_COUNT, Random, StoreId, StoreState, normalize_label,
+};
 use smallvec::SmallVec;
 
 use crate::{Availability, GroupAssignment, GroupId, Move, MoveReason, Plan, PlanInput};
@@ -476,8 +478,12 @@ fn build_stores(input: PlanInput<'_>) -> Vec<Store> {
         Store {
             id,
             // A domain is named by the index of its first store. A store without a host is its own host.
-            host: if info.host.is_empty() { index } else { *hosts.entry(&info.host).or_insert(index) },
-            zone: *zones.entry(&info.zone).or_insert(index),
+            host: if info.host.is_empty() {
+                index
+            } else {
+                *hosts.entry(normalize_label(&info.host)).or_insert(index)
+            },
+            zone: *zones.entry(normalize_label(&info.zone)).or_insert(index),
             group: input.groups.get(&id).copied(),
             availability,
             state: record.state,

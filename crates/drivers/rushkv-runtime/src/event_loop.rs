@@ -393,7 +393,7 @@ impl Driver {
             match message {
                 Message::JobFinished(output) => node.handle_event(host, Event::JobFinished(output)),
                 Message::TransfersFinished => {}
-                Message::AddressResolved(link, addresses) => host.peers.dial_address(link, addresses),
+                Message::NameDialed(link, socket) => host.peers.continue_dial(link, socket),
                 Message::FaultsChanged(faults) => host.peers.faults = faults,
                 Message::ReportRequested(sender) => {
                     let mut report = host.counters.build_report(&host.peers, &host.clients);

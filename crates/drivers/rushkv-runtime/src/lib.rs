@@ -6,6 +6,7 @@
 
 mod absent_engine;
 mod affinity;
+pub mod authorities;
 mod certificates;
 mod clients;
 mod core_reservation;

@@ -1,7 +1,6 @@
 //! Messages from other threads to the event loop. A sender makes a system call only if the loop sleeps.
 
 use std::any::Any;
-use std::net::SocketAddr;
 use std::sync::mpsc::SyncSender;
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
@@ -21,7 +20,7 @@ pub(crate) enum Message {
     JobFinished(JobOutput),
     /// Only wakes the loop, which takes the transfers before its next poll.
     TransfersFinished,
-    AddressResolved(LinkIndex, Vec<SocketAddr>),
+    NameDialed(LinkIndex, std::io::Result<mio::net::TcpStream>),
     FaultsChanged(NetworkFaults),
     ReportRequested(SyncSender<Report>),
     UpdateRequested(NodeUpdate),

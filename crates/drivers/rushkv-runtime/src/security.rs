@@ -6,10 +6,10 @@ use std::sync::Arc;
 
 use anyhow::{Context, ensure};
 use ring::hmac;
-use rustls::client::Resumption;
 use rustls::pki_types::ServerName;
 use rustls::{ClientConfig, ClientConnection, ServerConfig, ServerConnection};
 
+use crate::authorities::create_crypto_provider;
 use crate::certificates::Certificates;
 
 /// The DNS name that every node certificate holds, and that nodes and native clients verify.
@@ -48,7 +48,10 @@ impl Security {
     /// Reads the peer secret from `directory`, and the certificates and key if `uses_tls` is set.
     pub fn load(directory: &Path, uses_tls: bool) -> anyhow::Result<Self> {
         let path = directory.join(PEER_SECRET_FILE);
-        let secret = std::fs::read(&path).with_context(|| format!("cannot read {}", path.display()))?;
+        // An operator's own secret may be binary.
+        let secret =
+            rushkv_system::read_text_file(&path).map(String::into_bytes).or_else(|_| std::fs::read(&path));
+        let secret = secret.with_context(|| format!("cannot read {}", path.display()))?;
         let secret = secret.trim_ascii();
         ensure!(
             secret.len() >= MIN_PEER_SECRET_BYTES,
@@ -81,6 +84,11 @@ impl Security {
         self.tls.as_ref().map_or(Ok(()), |tls| tls.certificates.reload_files())
     }
 
+    /// Returns the Unix time in seconds at which the loaded certificate expires, or `None` for plaintext.
+    pub fn find_certificate_expiry(&self) -> Option<u64> {
+        self.tls.as_ref()?.certificates.find_expiry()
+    }
+
     pub(crate) fn get_peer_key(&self) -> &hmac::Key {
         &self.peer_key
     }
@@ -100,19 +108,11 @@ impl Security {
 }
 
 fn load_tls(directory: &Path) -> anyhow::Result<TlsConfigurations> {
-    #[allow(deprecated, reason = "ring has no post-quantum key exchange; clients use it too")]
-    let provider = Arc::new(rustls::crypto::ring::default_provider());
-    let certificates = Arc::new(Certificates::load(directory, provider.clone())?);
-    let server = ServerConfig::builder_with_provider(provider.clone())
+    let certificates = Arc::new(Certificates::load(directory)?);
+    let server = ServerConfig::builder_with_provider(create_crypto_provider())
         .with_safe_default_protocol_versions()?
         .with_no_client_auth()
         .with_cert_resolver(certificates.clone());
-    let mut client = ClientConfig::builder_with_provider(provider)
-        .with_safe_default_protocol_versions()?
-        .dangerous()
-        .with_custom_certificate_verifier(certificates.clone())
-        .with_no_client_auth();
-    // A resumed session skips verification, so it would outlive the removal of its authority.
-    client.resumption = Resumption::disabled();
-    Ok(TlsConfigurations { server: Arc::new(server), client: Arc::new(client), certificates })
+    let client = certificates.authorities.build_client_tls()?;
+    Ok(TlsConfigurations { server: Arc::new(server), client, certificates })
 }

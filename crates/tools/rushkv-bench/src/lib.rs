@@ -164,7 +164,8 @@ pub fn run_bench(arguments: BenchArguments) -> anyhow::Result<()> {
     };
     let FleetOptions { machine_index, machine_count, .. } = arguments.fleet;
     ensure!(machine_index < machine_count, "--machine-index {machine_index} is not below {machine_count}");
-    let text = std::fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
+    let text =
+        rushkv_system::read_text_file(path).with_context(|| format!("cannot read {}", path.display()))?;
     let mut workload = Workload::parse_json(&text).with_context(|| path.display().to_string())?;
     workload.seed = arguments.seed.unwrap_or(workload.seed);
     let rate = arguments.rate.map_or(workload.rate_ops_per_s, NonZeroU64::get);

@@ -2,7 +2,6 @@
 
 use std::collections::HashMap;
 use std::io::{self, ErrorKind};
-use std::net::ToSocketAddrs;
 use std::os::fd::AsRawFd;
 use std::sync::Arc;
 use std::time::Duration;
@@ -14,6 +13,7 @@ use rushkv_runtime::{ReadBuffers, Stream};
 use rushkv_types::driver::ConnectionId;
 
 const READ_BUFFER_BYTES: usize = 64 << 10;
+const RESOLUTION_TIMEOUT: Duration = Duration::from_secs(12);
 const KEEPALIVE_TIME: Duration = Duration::from_secs(60);
 
 /// Something that happened to a connection.
@@ -95,7 +95,7 @@ impl Sockets {
     }
 
     fn connect_socket(&mut self, connection: ConnectionId, address: &str) -> io::Result<Stream> {
-        let resolved_address = address.to_socket_addrs()?.min().ok_or(ErrorKind::AddrNotAvailable)?;
+        let resolved_address = rushkv_system::resolve_address(address, RESOLUTION_TIMEOUT)?[0];
         let tls = self.tls.clone().map(|config| rustls::ClientConnection::new(config, get_server_name()));
         let tls = tls.transpose().map_err(io::Error::other)?.map(Into::into);
         let (socket, token) = (TcpStream::connect(resolved_address)?, Token(connection as usize));

@@ -1,8 +1,9 @@
 //! Network addresses in options.
 
-use std::net::{SocketAddr, ToSocketAddrs};
+use std::net::SocketAddr;
+use std::time::Duration;
 
-use anyhow::Context;
+const RESOLUTION_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// Checks that `text` has the form HOST:PORT.
 pub fn parse_address(text: &str) -> Result<String, String> {
@@ -18,7 +19,5 @@ pub fn parse_address(text: &str) -> Result<String, String> {
 
 /// Returns the first IP address of `address`.
 pub fn resolve_address(address: &str) -> anyhow::Result<SocketAddr> {
-    let candidates = address.to_socket_addrs().with_context(|| format!("cannot resolve {address}"))?;
-    // Peers also try IPv4 first.
-    candidates.min_by_key(SocketAddr::is_ipv6).with_context(|| format!("{address} has no IP address"))
+    Ok(rushkv_system::resolve_address(address, RESOLUTION_TIMEOUT)?[0])
 }

@@ -1,14 +1,17 @@
 //! The options and the security rules of programs that listen for users and call the cluster on their behalf.
 
-use std::net::{SocketAddr, ToSocketAddrs};
-use std::path::PathBuf;
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use anyhow::{Context, ensure};
 use rushkv_client::{ClientConfig, ClusterPin};
+use rushkv_runtime::authorities::Authorities;
 use rushkv_runtime::security::Security;
 use rushkv_types::ClusterId;
 use tokio_rustls::TlsAcceptor;
 
+use crate::address::resolve_address;
 use crate::reload::start_reloader;
 
 /// The options that `rushkv proxy` and `rushkv status-page` share.
@@ -52,9 +55,7 @@ pub struct Frontend {
 impl FrontendOptions {
     /// Reads the credentials, and again at each SIGHUP. Fails if clients from other machines would not have to authenticate.
     pub fn load_frontend(&self) -> anyhow::Result<Frontend> {
-        let resolve_address = || self.listen.to_socket_addrs().ok()?.min();
-        let address =
-            resolve_address().with_context(|| format!("cannot resolve --listen {}", self.listen))?;
+        let address = resolve_address(&self.listen).context("--listen")?;
         ensure!(
             self.credentials.is_some() || address.ip().to_canonical().is_loopback(),
             "listening on {address}, which is not a loopback address, requires authentication: \
@@ -63,17 +64,40 @@ impl FrontendOptions {
         let (mut cluster, mut tls) = (ClientConfig::new(self.addresses.clone()), None);
         cluster.settings.cluster = ClusterPin::new(self.cluster);
         if let Some(directory) = &self.sidecar_credentials {
-            cluster.load_credentials(directory)?;
+            load_sidecar_credentials(&mut cluster, directory)?;
         }
         if let Some(directory) = self.credentials.as_ref().filter(|_| !self.plaintext) {
             let security = Security::load(directory, true)?;
             (cluster.tls, tls) =
                 (security.get_client_tls(), security.get_server_tls().map(TlsAcceptor::from));
-            start_reloader(
-                move || security.reload_certificates(),
-                |(Ok(text) | Err(text))| eprintln!("{text}"),
-            )?;
+            start_reloader(security.clone(), move || security.reload_certificates(), print_result)?;
         }
         Ok(Frontend { address, cluster, tls, requires_authentication: self.credentials.is_some() })
     }
+}
+
+fn print_result((Ok(text) | Err(text)): Result<&str, &str>) {
+    eprintln!("{text}");
+}
+
+/// Reads a client directory into `cluster`, and its authorities again at each SIGHUP. The user stays, because the
+/// servers recognize a repeated write only from the same user.
+fn load_sidecar_credentials(cluster: &mut ClientConfig, directory: &Path) -> anyhow::Result<()> {
+    cluster.load_credentials(directory)?;
+    let authorities = cluster.tls.as_ref().map(|_| Authorities::load(directory)).transpose()?.map(Arc::new);
+    cluster.tls = authorities.as_ref().map(Authorities::build_client_tls).transpose()?;
+    let (directory, credentials) = (directory.to_owned(), cluster.settings.credentials.clone());
+    let reload_credentials = move || {
+        let mut config = ClientConfig::new(Vec::new());
+        config.load_credentials(&directory)?;
+        ensure!(
+            config.settings.credentials == credentials && config.tls.is_some() == authorities.is_some(),
+            "another username or password, or a change between TLS and plaintext, needs a restart"
+        );
+        if let Some(authorities) = &authorities {
+            authorities.replace_with(&Authorities::load(&directory)?);
+        }
+        Ok(())
+    };
+    Ok(start_reloader(Security::default(), reload_credentials, print_result)?)
 }

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::io::{self, ErrorKind, Read, Write};
-use std::net::{TcpStream, ToSocketAddrs};
+use std::net::TcpStream;
 use std::ops::RangeInclusive;
 use std::time::{Duration, Instant};
 
@@ -178,11 +178,7 @@ impl Connection {
         config: &ClientConfig,
         timeout: Duration,
     ) -> anyhow::Result<Self> {
-        let mut socket = Err(ErrorKind::NotFound.into());
-        for socket_address in address.to_socket_addrs()? {
-            socket = socket.or_else(|_| TcpStream::connect_timeout(&socket_address, CONNECT_TIMEOUT));
-        }
-        let socket = socket?;
+        let socket = rushkv_system::connect_to_address(address, CONNECT_TIMEOUT)?;
         socket.set_nodelay(true)?;
         socket.set_read_timeout(Some(timeout))?;
         socket.set_write_timeout(Some(timeout))?;

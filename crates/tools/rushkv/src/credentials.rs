@@ -185,7 +185,7 @@ fn add_user(
         write_private_file(
             &client_directory,
             AUTHORITY_FILE,
-            &fs::read_to_string(node_directory.join(AUTHORITY_FILE))?,
+            &rushkv_system::read_text_file(&node_directory.join(AUTHORITY_FILE))?,
         )?;
     }
     let password_hash = PasswordHash::new(password.as_bytes(), generate_random_bytes());
@@ -200,7 +200,7 @@ fn add_user(
 pub fn read_users(node_directory: &Path) -> anyhow::Result<Vec<User>> {
     let path = node_directory.join(USERS_FILE);
     let parse_file = || {
-        let text = fs::read_to_string(&path)?;
+        let text = rushkv_system::read_text_file(&path)?;
         // The parser's own error text quotes the line, which may hold a secret.
         let file: UsersFile = toml::from_str(&text).map_err(|error| {
             let offset = error.span().map_or(0, |span| span.start);

@@ -1,9 +1,12 @@
 //! Command-line options, credential files and TLS.
 
 use std::io;
+use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 
+use rushkv_system::{connect_to_address, read_text_file};
 use rushkv_types::ClusterId;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, ServerName};
@@ -11,6 +14,9 @@ use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
 
 use crate::{ClientSettings, ClusterPin, Credentials};
+
+/// Limits the first resolution of a name, and the attempt to connect to each of its addresses.
+const NAME_TIMEOUT: Duration = Duration::from_secs(12);
 
 /// The command-line options of every tool that connects to a cluster.
 #[derive(Clone, Debug, clap::Args)]
@@ -95,7 +101,7 @@ impl ClientConfig {
     pub fn load_credentials(&mut self, directory: &Path) -> io::Result<()> {
         let read_line = |name: &str| {
             let path = directory.join(name);
-            let text = std::fs::read_to_string(&path).map_err(|error| describe_file_error(&path, error))?;
+            let text = read_text_file(&path).map_err(|error| describe_file_error(&path, error))?;
             io::Result::Ok(text.trim_end_matches(['\r', '\n']).to_owned())
         };
         let credentials = Credentials { user: read_line("username")?, password: read_line("password")? };
@@ -111,9 +117,8 @@ impl ClientConfig {
     pub fn enable_tls(&mut self, authority_path: &Path) -> io::Result<()> {
         let describe_error = |error: &dyn std::fmt::Display| describe_file_error(authority_path, error);
         let mut roots = rustls::RootCertStore::empty();
-        for certificate in
-            CertificateDer::pem_file_iter(authority_path).map_err(|error| describe_error(&error))?
-        {
+        let text = read_text_file(authority_path).map_err(|error| describe_error(&error))?;
+        for certificate in CertificateDer::pem_slice_iter(text.as_bytes()) {
             let certificate = certificate.map_err(|error| describe_error(&error))?;
             roots.add(certificate).map_err(|error| describe_error(&error))?;
         }
@@ -130,7 +135,18 @@ impl ClientConfig {
     }
 
     pub(super) async fn open_stream(&self, address: &str) -> io::Result<Box<dyn Stream>> {
-        let stream = TcpStream::connect(address).await?;
+        let stream = match address.parse::<SocketAddr>() {
+            Ok(address) => TcpStream::connect(address).await?,
+            Err(_) => {
+                // A runtime would wait for one of its own blocking threads before it stops.
+                let (name, (sender, receiver)) = (address.to_owned(), tokio::sync::oneshot::channel());
+                let connect_to_name = move || drop(sender.send(connect_to_address(&name, NAME_TIMEOUT)));
+                std::thread::Builder::new().name("dialer".to_owned()).spawn(connect_to_name)?;
+                let stream = receiver.await.map_err(io::Error::other)??;
+                stream.set_nonblocking(true)?;
+                TcpStream::from_std(stream)?
+            }
+        };
         stream.set_nodelay(true)?;
         let Some(tls) = self.tls.clone() else { return Ok(Box::new(stream)) };
         Ok(Box::new(tokio_rustls::TlsConnector::from(tls).connect(get_server_name(), stream).await?))

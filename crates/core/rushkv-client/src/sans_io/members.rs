@@ -41,7 +41,9 @@ impl<Token> ClientCore<Token> {
 
     fn intern_endpoint(&mut self, endpoint: Endpoint<'_>) -> ServerIndex {
         let server = self.intern_server(endpoint.address);
-        self.links[server as usize].is_in_zone = self.settings.zone.as_deref() == Some(endpoint.zone);
+        self.links[server as usize].is_in_zone = self.settings.zone.as_deref().is_some_and(|zone| {
+            rushkv_types::normalize_label(zone) == rushkv_types::normalize_label(endpoint.zone)
+        });
         server
     }
 

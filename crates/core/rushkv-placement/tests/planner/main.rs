@@ -311,3 +311,16 @@ fn full_target_list_gets_a_working_target_during_a_mass_failure() {
         plan.ready.iter().any(|planned| planned.partition.0 == 0 && planned.targets.contains(&spare_store))
     );
 }
+
+#[test]
+fn labels_that_differ_in_case_or_spaces_name_one_zone() {
+    let mut fleet = Fleet::new(1, 9, 256, 1, 1);
+    let zones = ["a", "A", "a ", "b", "b", "b", "c", "c", "c"];
+    for (store, zone) in fleet.stores.iter().zip(zones) {
+        fleet.map.stores.get_mut(store).unwrap().info.zone = zone.to_owned();
+    }
+    fleet.run_until_settled();
+    for configuration in &fleet.map.partitions {
+        assert_eq!(configuration.targets.iter().filter(|store| fleet.stores[..3].contains(store)).count(), 1);
+    }
+}

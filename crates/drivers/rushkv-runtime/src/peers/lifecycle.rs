@@ -1,7 +1,6 @@
 //! Opening, authenticating and closing peer connections.
 
 use std::io::{self, ErrorKind};
-use std::net::{SocketAddr, ToSocketAddrs};
 
 use mio::net::TcpStream;
 use rushkv_types::{Duration, Instant};
@@ -97,29 +96,24 @@ impl Peers {
             self.delayed_dials.insert(index);
             self.timer_deadline = self.timer_deadline.min(link.next_dial_time);
         } else if let Ok(address) = link.address.parse() {
-            self.dial_address(index, vec![address]);
+            self.continue_dial(index, TcpStream::connect(address));
         } else {
             link.outbound = Outbound::Resolving;
             let (name, mailbox) = (link.address.clone(), self.mailbox.clone());
-            let resolve_name = move || {
-                let addresses = name.to_socket_addrs().map(Iterator::collect).unwrap_or_default();
-                mailbox.post_message(Message::AddressResolved(index, addresses));
+            let connect_to_name = move || {
+                let result = rushkv_system::connect_to_address(&name, CONNECT_TIMEOUT)
+                    .and_then(|socket| socket.set_nonblocking(true).map(|()| TcpStream::from_std(socket)));
+                mailbox.post_message(Message::NameDialed(index, result));
             };
-            if spawn_thread("resolver", resolve_name).is_err() {
+            if spawn_thread("dialer", connect_to_name).is_err() {
                 link.record_dial_failure(now);
             }
         }
     }
 
-    /// Connects to one of `addresses`. Consecutive failures rotate through them, IPv4 first.
-    pub fn dial_address(&mut self, index: LinkIndex, mut addresses: Vec<SocketAddr>) {
-        addresses.sort_by_key(SocketAddr::is_ipv6);
-        let selected = addresses.get(self.links[index].failure_count as usize % addresses.len().max(1));
-        let result = selected
-            .ok_or_else(|| io::Error::other("the address does not resolve"))
-            .and_then(|&address| TcpStream::connect(address))
-            .and_then(|socket| self.add_connection(socket, Some(index)));
-        match result {
+    /// Starts the handshake on the socket that was opened for a link.
+    pub fn continue_dial(&mut self, index: LinkIndex, socket: io::Result<TcpStream>) {
+        match socket.and_then(|socket| self.add_connection(socket, Some(index))) {
             Ok(id) => self.links[index].outbound = Outbound::Connecting(id),
             Err(error) => self.fail_dial(index, &error),
         }

@@ -19,7 +19,7 @@ pub fn expand_config_file(command: &Command, mut arguments: Vec<OsString>) -> an
         && let Some(path) = matches.get_one::<PathBuf>("config")
     {
         let translate_file =
-            || translate_table(subcommand, matches, &std::fs::read_to_string(path)?.parse()?);
+            || translate_table(subcommand, matches, &rushkv_system::read_text_file(path)?.parse()?);
         arguments.extend(translate_file().with_context(|| format!("configuration file {}", path.display()))?);
     }
     Ok(arguments)

@@ -95,6 +95,7 @@ fn start_node_reloader(
     security: Security,
     users_directory: Option<PathBuf>,
 ) -> std::io::Result<()> {
+    let described_security = security.clone();
     let reload_credentials = move || {
         let users = users_directory.as_deref().map(read_users).transpose()?;
         security.reload_certificates()?;
@@ -103,7 +104,7 @@ fn start_node_reloader(
         }
         Ok(())
     };
-    start_reloader(reload_credentials, |result| match result {
+    start_reloader(described_security, reload_credentials, |result| match result {
         Ok(message) => tracing::info!("{message}"),
         Err(message) => tracing::error!("{message}"),
     })

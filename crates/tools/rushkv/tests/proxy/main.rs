@@ -3,6 +3,7 @@
 mod blocking;
 #[path = "../common/mod.rs"]
 mod common;
+mod credentials;
 mod doubtful_time;
 mod equivalence;
 mod flush;
