@@ -5,7 +5,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::extension::Extensions;
+use crate::extension::{Extension, Extensions};
 use crate::history::HistoryPoint;
 use crate::storage::DiskSpace;
 use crate::survey::{SurveyReport, SurveyRequest};
@@ -315,6 +315,8 @@ pub enum ManagerReply {
         round: u64,
         /// No later revision had committed when the request arrived.
         revision: u64,
+        /// Tagged additions, which include [`ConfirmationDetails`].
+        extensions: Extensions,
     },
     /// Answers a heartbeat whose point the managers' history lacks.
     Fork {
@@ -325,6 +327,26 @@ pub enum ManagerReply {
         /// Every partition has two working members without the sender, so it may abandon its history.
         may_rejoin: bool,
     },
+    /// Asks a server to pass `health` on.
+    RelayHealth {
+        /// The peer addresses of the receivers.
+        addresses: Vec<Address>,
+        /// The report.
+        health: ClusterHealth,
+    },
+}
+
+/// The extension of [`ManagerReply::Confirmation`] that makes its cost independent of the cluster's size.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct ConfirmationDetails {
+    /// No later revision up to that of the reply has changed the record of the receiver or a partition that has named it.
+    pub own_revision: u64,
+    /// The least time between this request and the next. It grows with the number of servers that ask.
+    pub min_interval: Duration,
+}
+
+impl Extension for ConfirmationDetails {
+    const TAG: &'static str = "details";
 }
 
 /// What a leader tells the servers about the managers.

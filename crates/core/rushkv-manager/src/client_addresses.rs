@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use rushkv_types::{Address, Duration, Instant, StoreId, StoreInfo};
+use rushkv_types::{Address, Duration, Instant, StoreId, StoreInfo, StoreRecord};
 
 use crate::liveness::Liveness;
 use crate::state::ClusterState;
@@ -31,13 +31,13 @@ impl ClientAddresses {
         info: &StoreInfo,
         now: Instant,
     ) -> bool {
-        let mut owners = state.map.stores.values().filter(|record| {
+        let is_owner = |record: &&StoreRecord| {
             record.info.client_address == info.client_address && state.map.is_current(record.member)
-        });
-        if owners.clone().any(|record| record.member.store == store) {
+        };
+        if state.map.stores.get(&store).as_ref().is_some_and(is_owner) {
             return false;
         }
-        let Some(owner) = owners.find(|record| {
+        let Some(owner) = state.map.stores.values().filter(is_owner).find(|record| {
             record.info.peer_address != info.peer_address
                 && liveness.is_recently_active(record.member.store, OWNERSHIP_TIMEOUT, now)
         }) else {

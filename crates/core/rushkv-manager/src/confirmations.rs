@@ -1,15 +1,22 @@
 //! Confirms batches of client reads for servers that hold no lease, with a linearizable read of the map's revision.
 //!
-//! The requests of one turn share one check of the leader's term. It involves neither a disk nor a clock.
+//! The requests of one turn share one check of the leader's term. It involves neither a disk nor a clock. A read needs only
+//! the changes of its server's own partitions, so the answer also names the revision of the latest of those.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use rushkv_types::{Address, Member};
+use rushkv_types::control::{ConfirmationDetails, ManagerReply};
+use rushkv_types::extension::Extensions;
+use rushkv_types::{Address, Duration, Instant, Member, StoreId};
 
 use crate::consensus::Consensus;
 
 /// Beyond this many unanswered requests, the oldest is dropped. Servers repeat theirs.
 const MAX_REQUEST_COUNT: usize = 4096;
+/// The interval between the requests of one server, per server that has asked recently. It bounds the leader's load.
+const INTERVAL_PER_REQUESTER: Duration = Duration::from_micros(20);
+/// A server counts as a requester for one to two such periods.
+const REQUESTER_PERIOD: Duration = Duration::from_millis(100);
 
 /// One server's request.
 pub struct ConfirmationRequest {
@@ -19,14 +26,56 @@ pub struct ConfirmationRequest {
 }
 
 /// The unanswered requests of one term, in the order of their arrival.
-#[derive(Default)]
 pub struct Confirmations {
     /// Each request has the number of the first read that started after its arrival, or `None` until one has.
     requests: VecDeque<(Option<u64>, ConfirmationRequest)>,
+    /// The revision at the start of the term, and that of the latest change since then that has involved each store.
+    first_revision: u64,
+    own_revisions: BTreeMap<StoreId, u64>,
+    /// The requesters of the current period, their number in the previous one, and the end of the period.
+    requesters: (BTreeSet<StoreId>, usize, Instant),
 }
 
 impl Confirmations {
-    pub fn add_request(&mut self, request: ConfirmationRequest) {
+    /// Starts a term at `first_revision`.
+    pub fn new(first_revision: u64) -> Self {
+        Self {
+            requests: VecDeque::new(),
+            first_revision,
+            own_revisions: BTreeMap::new(),
+            requesters: Default::default(),
+        }
+    }
+
+    /// Records that the changes up to `revision` have involved `stores`.
+    pub fn record_changes(&mut self, stores: &[StoreId], revision: u64) {
+        self.own_revisions.extend(stores.iter().map(|&store| (store, revision)));
+    }
+
+    /// Returns the answer to `request`, given that all changes up to `revision` are recorded.
+    pub fn build_reply(&self, request: &ConfirmationRequest, revision: u64) -> ManagerReply {
+        let (&ConfirmationRequest { member, round, .. }, (stores, previous_count, _)) =
+            (request, &self.requesters);
+        let details = ConfirmationDetails {
+            own_revision: self.own_revisions.get(&member.store).copied().unwrap_or(self.first_revision),
+            min_interval: INTERVAL_PER_REQUESTER * stores.len().max(*previous_count) as u32,
+        };
+        ManagerReply::Confirmation {
+            member,
+            round,
+            revision,
+            extensions: Extensions::default().with(&details),
+        }
+    }
+
+    pub fn add_request(&mut self, request: ConfirmationRequest, now: Instant) {
+        let (stores, previous_count, period_end) = &mut self.requesters;
+        if now >= *period_end {
+            let count = std::mem::take(stores).len();
+            *previous_count = if now - *period_end < REQUESTER_PERIOD { count } else { 0 };
+            *period_end = now + REQUESTER_PERIOD;
+        }
+        stores.insert(request.member.store);
         if self.requests.len() == MAX_REQUEST_COUNT {
             self.requests.pop_front();
         }

@@ -22,6 +22,7 @@ use crate::lost_replies::LostReplies;
 use crate::publisher::Publisher;
 use crate::state::{ClusterState, Command, Effects, Release};
 use crate::supervisor::{Findings, Supervisor, inspect_cluster};
+use crate::suspects::Suspects;
 use crate::upgrade::UpgradeCoordinator;
 use crate::view::ClusterView;
 
@@ -75,6 +76,7 @@ pub struct Leader {
     lost_replies: LostReplies,
     publisher: Publisher,
     supervisor: Supervisor,
+    suspects: Suspects,
     upgrade: UpgradeCoordinator,
     /// The proposal in the Raft log for each partition: its precondition, and the index of the entry.
     /// Retransmissions are dropped until that entry is applied.
@@ -124,7 +126,7 @@ impl Leader {
             requests: PendingRequests::default(),
             client_addresses: ClientAddresses::default(),
             commit_reports: CommitReports::default(),
-            confirmations: Confirmations::default(),
+            confirmations: Confirmations::new(state.map.revision),
             service_times: ServiceTimes::default(),
             learner_progress: LearnerProgress::default(),
             health_reports: HealthReports::default(),
@@ -132,6 +134,7 @@ impl Leader {
             lost_replies: LostReplies::new(now),
             publisher: Publisher::new(settings, state),
             supervisor,
+            suspects: Suspects::default(),
             upgrade: UpgradeCoordinator::new(settings.max_feature_version),
             proposed_epochs: BTreeMap::new(),
             proposed_registrations: BTreeMap::new(),
@@ -210,9 +213,9 @@ impl Leader {
                 }
             }
             ManagerRequest::Propose(proposals) => self.handle_proposals(host, consensus, sender, proposals),
-            ManagerRequest::Confirmation { round, .. } => {
-                self.confirmations.add_request(ConfirmationRequest { member: sender, reply_address, round })
-            }
+            ManagerRequest::Confirmation { round, .. } => self
+                .confirmations
+                .add_request(ConfirmationRequest { member: sender, reply_address, round }, now),
             ManagerRequest::Release { .. } | ManagerRequest::SurveyReport(_) => {}
             ManagerRequest::Admin { request_id, body } => {
                 self.handle_admin_request(host, consensus, request_id, reply_address, body, now);
@@ -231,7 +234,13 @@ impl Leader {
         match result {
             JobResult::Findings(mut findings) => {
                 if let Some(health) = findings.health.take() {
-                    self.health_reports.publish_health(host, consensus.get_state(), health, now);
+                    self.health_reports.publish_health(
+                        host,
+                        consensus.get_state(),
+                        &self.address,
+                        health,
+                        now,
+                    );
                 }
                 for command in self.supervisor.finish_run(findings, now) {
                     if let Some(index) = consensus.propose_command(host, &command) {
@@ -281,6 +290,7 @@ impl Leader {
     ) -> Instant {
         let state = consensus.get_state();
         self.publisher.record_effects(effects);
+        self.confirmations.record_changes(&effects.involved_stores, state.map.revision);
         // Stores that are still waiting for the placement look unfit, and must not be repaired.
         if effects.has_placed_partitions {
             self.supervisor.postpone_runs(now + state.map.estimate_distribution_time());
@@ -289,9 +299,9 @@ impl Leader {
         let confirmed_requests = self.confirmations.take_confirmed_requests(consensus);
         confirmed_requests.iter().for_each(|request| self.publisher.prioritize_store(request.member.store));
         let deadline = self.publisher.send_deltas(host, state, &self.address, now);
-        for ConfirmationRequest { member, reply_address, round } in confirmed_requests {
-            let reply = ManagerReply::Confirmation { member, round, revision: state.map.revision };
-            self.send_reply(host, state, &reply_address, reply);
+        for request in confirmed_requests {
+            let reply = self.confirmations.build_reply(&request, state.map.revision);
+            self.send_reply(host, state, &request.reply_address, reply);
         }
         effects.faulty_stores.iter().for_each(|store| self.liveness.record_fault(*store, now));
         effects.evicted_stores.iter().for_each(|store| self.liveness.record_eviction(*store, now));
@@ -379,11 +389,12 @@ impl Leader {
         ManagerReply::Heartbeat {
             store: sender.store,
             sent_at,
-            // An unregistered server has no peers, and after a restart of all servers the list names every store.
-            suspects: match sender.incarnation {
-                0 => Vec::new(),
-                _ => self.liveness.list_suspects(map, now),
-            },
+            suspects: self.suspects.list_stores(
+                map,
+                sender.store,
+                |store| self.liveness.is_suspect(store, now),
+                now,
+            ),
             wall_time: host.read_wall_clock(),
             group: consensus.describe_group(self.follower_checks.needs_broadcast(), now),
             link_check_id: self.liveness.link_checks.latest_id,

@@ -43,6 +43,7 @@ mod recovery;
 mod settings;
 mod state;
 mod supervisor;
+mod suspects;
 mod upgrade;
 mod view;
 

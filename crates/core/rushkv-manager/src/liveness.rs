@@ -24,7 +24,6 @@ const SATURATION_HOLD_PERIOD: Duration = Duration::from_secs(2);
 const MAX_SATURATION_PERIOD: Duration = Duration::from_secs(45);
 /// A recovery with data loss ignores the log of a stopped server, so a short absence timeout must not declare it stopped.
 const MIN_STOPPED_SILENCE: Duration = Duration::from_secs(1);
-const SUSPECT_LIST_LIFETIME: Duration = Duration::from_millis(25);
 /// Faults within this time of the previous one count as the same fault.
 const FAULT_MERGE_WINDOW: Duration = Duration::from_secs(1);
 /// One fault is forgotten for each period of this length without a fault.
@@ -137,8 +136,6 @@ pub struct Liveness {
     pub accusations: Accusations,
     broken_links: BrokenLinks,
     pub link_checks: LinkChecks,
-    /// The stores that their peers should check, and the time at which that list is outdated.
-    suspects: (Vec<StoreId>, Instant),
     saturated_until: Instant,
     /// No store counts as lost before this time.
     replacement_start: Instant,
@@ -160,7 +157,6 @@ impl Liveness {
             accusations: Accusations::default(),
             broken_links: BrokenLinks::default(),
             link_checks: LinkChecks::new(now.0),
-            suspects: Default::default(),
             saturated_until: Instant::ZERO,
             replacement_start: Instant::ZERO,
             listening_since: now,
@@ -407,18 +403,11 @@ impl Liveness {
         true
     }
 
-    /// Returns the stores that have missed a heartbeat, are unfit, or cannot reach their backups. An idle pair of servers
+    /// Returns whether `store` has missed a heartbeat, is unfit, or cannot reach its backups. An idle pair of servers
     /// would not notice that by itself.
-    pub fn list_suspects(&mut self, map: &ClusterMap, now: Instant) -> Vec<StoreId> {
-        if now >= self.suspects.1 {
-            let is_suspect = |store: &StoreId| {
-                self.get_silence(*store, now) >= HEARTBEAT_WINDOW
-                    || self.stores.get(store).is_some_and(|activity| activity.is_unfit || activity.is_blocked)
-            };
-            let stores = map.stores.keys().copied().filter(|&store| map.get_current_member(store).is_some());
-            self.suspects = (stores.filter(is_suspect).collect(), now + SUSPECT_LIST_LIFETIME);
-        }
-        self.suspects.0.clone()
+    pub fn is_suspect(&self, store: StoreId, now: Instant) -> bool {
+        self.get_silence(store, now) >= HEARTBEAT_WINDOW
+            || self.stores.get(&store).is_some_and(|activity| activity.is_unfit || activity.is_blocked)
     }
 
     /// Returns whether `store` has sent a heartbeat or has registered within `period`.

@@ -1,6 +1,7 @@
 //! The commands that change the cluster, and their progress and results.
 
 use std::fmt::Write;
+use std::io::ErrorKind;
 use std::time::{Duration, Instant};
 
 use anyhow::{bail, ensure};
@@ -42,7 +43,12 @@ pub async fn initialize_cluster(
             Ok(AdminReply::Error { message }) => bail!(message),
             Ok(reply) => break reply,
             // Scripts start the servers and run this command at the same time.
-            Err(error) if is_connection_refused(&error) => format!("{error:#}"),
+            Err(error) if has_error_kind(&error, ErrorKind::ConnectionRefused) => format!("{error:#}"),
+            // The request may have taken effect.
+            Err(error) if has_error_kind(&error, ErrorKind::TimedOut) => {
+                is_new = true;
+                format!("{error:#}")
+            }
             Err(error) => return Err(error),
         };
         ensure!(started_at.elapsed() < timeout, "timed out after {timeout_seconds} s: {line}");
@@ -53,7 +59,7 @@ pub async fn initialize_cluster(
         let message = "the cluster already exists; nothing was changed".to_owned();
         return print_reply(&AdminReply::Done { message }, is_json);
     }
-    wait_for_status(client, |status| {
+    wait_for_status(client, timeout.saturating_sub(started_at.elapsed()), |status| {
         let serving_count = status.partitions.iter().filter(|partition| partition.is_serving).count();
         let line = format!("{serving_count} of {partition_count} partitions serve");
         ensure!(started_at.elapsed() < timeout, "timed out after {timeout_seconds} s: {line}");
@@ -66,7 +72,7 @@ pub async fn initialize_cluster(
 /// Starts a drain, and waits until other servers hold the replicas.
 pub async fn drain_server(client: &AdminClient, server: String, is_json: bool) -> anyhow::Result<()> {
     client.execute_request(&AdminRequest::Drain { server: server.clone() }).await?;
-    wait_for_status(client, |status| {
+    wait_for_status(client, OUTAGE_TIMEOUT, |status| {
         let mut records = status.servers.iter().filter(|record| record.state != "replaced");
         let record =
             records.find(|record| [&record.address, &record.peer_address, &record.store].contains(&&server));
@@ -97,7 +103,7 @@ fn describe_missing_copies(status: &ClusterStatus) -> Option<String> {
 /// Waits until no move has been pending or postponed for a few seconds.
 pub async fn wait_for_balance(client: &AdminClient, is_json: bool) -> anyhow::Result<()> {
     let (mut busy_at, mut limitation) = (Instant::now(), String::new());
-    wait_for_status(client, |status| {
+    wait_for_status(client, OUTAGE_TIMEOUT, |status| {
         if status.pending_moves > 0 || status.postponed_moves > 0 {
             busy_at = Instant::now();
         }
@@ -143,15 +149,14 @@ pub fn print_reply(reply: &AdminReply, is_json: bool) -> anyhow::Result<()> {
     })
 }
 
-fn is_connection_refused(error: &anyhow::Error) -> bool {
-    error
-        .downcast_ref::<std::io::Error>()
-        .is_some_and(|error| error.kind() == std::io::ErrorKind::ConnectionRefused)
+fn has_error_kind(error: &anyhow::Error, kind: ErrorKind) -> bool {
+    error.downcast_ref::<std::io::Error>().is_some_and(|error| error.kind() == kind)
 }
 
-/// Polls the status until `describe_remaining` returns no progress line.
+/// Polls the status until `describe_remaining` returns no progress line. Fails after `outage_timeout` without a status.
 async fn wait_for_status(
     client: &AdminClient,
+    outage_timeout: Duration,
     mut describe_remaining: impl FnMut(&ClusterStatus) -> anyhow::Result<Option<String>>,
 ) -> anyhow::Result<()> {
     let mut progress = Progress::default();
@@ -163,7 +168,7 @@ async fn wait_for_status(
                 let Some(line) = describe_remaining(&status)? else { return Ok(()) };
                 progress.report_line(line);
             }
-            Err(error) if answered_at.elapsed() < OUTAGE_TIMEOUT => {
+            Err(error) if answered_at.elapsed() < outage_timeout => {
                 progress.report_line(format!("{error:#}"))
             }
             Err(error) => return Err(error),

@@ -77,6 +77,9 @@ impl ClusterState {
 
     pub(super) fn apply_move(&mut self, planned: Move, effects: &mut Effects) {
         let Some(current) = self.get_configuration_at(planned.partition, planned.base_epoch) else { return };
+        if !planned.targets.iter().all(|store| self.map.stores.contains_key(store)) {
+            return;
+        }
         let next = Configuration {
             targets: planned.targets,
             preferred_primary: planned.preferred_primary,

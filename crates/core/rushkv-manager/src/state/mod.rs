@@ -5,6 +5,7 @@
 
 mod commit_floors;
 mod configuration;
+mod dead_records;
 mod events;
 mod feature_version;
 pub mod format1;

@@ -7,7 +7,7 @@ use rushkv_types::{Configuration, EntryId, FeatureVersion, StoreId};
 
 use super::ClusterState;
 
-fn get_points(configuration: &Configuration) -> RecoveryPoints {
+pub(super) fn get_points(configuration: &Configuration) -> RecoveryPoints {
     configuration.extensions.get().expect("the extension is validated with the map").unwrap_or_default()
 }
 

@@ -7,7 +7,7 @@ use super::{ClusterState, Effects, Release};
 impl ClusterState {
     /// Returns whether an operator may change a store's state. A store whose address another one has taken stays gone.
     pub(super) fn is_transition_permitted(&self, store: StoreId, next: StoreState) -> bool {
-        let record = &self.map.stores[&store];
+        let Some(record) = self.map.stores.get(&store) else { return false };
         match (record.state, next) {
             (StoreState::Active | StoreState::Draining, _) | (_, StoreState::Removed) => true,
             (StoreState::Removed, StoreState::Active) => {
@@ -24,15 +24,24 @@ impl ClusterState {
         boot_id: u64,
         previous_incarnation: u64,
     ) -> bool {
-        self.map.stores.get(&store).is_none_or(|record| {
-            record.member.incarnation == previous_incarnation
-                && (record.boot_id != boot_id || record.state == StoreState::Replaced)
-        })
+        match self.map.stores.get(&store) {
+            Some(record) => {
+                record.member.incarnation == previous_incarnation
+                    && (record.boot_id != boot_id || record.state == StoreState::Replaced)
+            }
+            // The stored map of a store whose record was deleted still has that record.
+            None => previous_incarnation == 0 || self.map.get_deletion_revision() == 0,
+        }
     }
 
     /// Iterates over the stores other than `store` that a registration at `peer_address` would replace.
     pub fn iter_replaced_stores(&self, store: StoreId, peer_address: &str) -> impl Iterator<Item = StoreId> {
-        let records = self.map.stores.values().filter(move |record| record.info.peer_address == peer_address);
+        // A restart at the same address needs no search.
+        let is_owner = self.map.stores.get(&store).is_some_and(|record| {
+            record.info.peer_address == peer_address && self.map.is_current(record.member)
+        });
+        let records = self.map.stores.values().take_while(move |_| !is_owner);
+        let records = records.filter(move |record| record.info.peer_address == peer_address);
         records.map(|record| record.member).filter_map(move |member| {
             (member.store != store && self.map.is_current(member)).then_some(member.store)
         })
@@ -124,6 +133,7 @@ impl ClusterState {
         };
         let description = format!("server {} (store {store}) {outcome}", record.info.client_address);
         self.put_store(record, effects);
+        self.delete_dead_records(effects);
         description
     }
 

@@ -410,6 +410,7 @@ impl Cluster {
             ManagerReply::Heartbeat { .. }
             | ManagerReply::StoreInUse { .. }
             | ManagerReply::Fork { .. }
+            | ManagerReply::RelayHealth { .. }
             | ManagerReply::Confirmation { .. } => {}
             ManagerReply::Release { .. } => panic!("no scripted server asks for a release"),
             ManagerReply::Admin { request_id, body } => {

@@ -1,32 +1,67 @@
-//! Confirmations by the manager: which reads arrived while this server's map was complete.
+//! Confirmations by the manager: which reads arrived while this server's map had every change of its partitions.
 //!
 //! A *round* is one turn of the server. A request is sent at the end of its round, so its answer covers the reads of that
 //! round and of all earlier ones. One request serves all partitions.
 
 use rushkv_types::Duration;
+use rushkv_types::control::ConfirmationDetails;
 
 use crate::clock::RunTime;
 
-/// The least time between two requests, per store in the map. It bounds the leader's load in a cluster of any size.
-const INTERVAL_PER_STORE: Duration = Duration::from_micros(20);
 /// A request without an answer is repeated after this time, plus two round trips.
 const RETRY_INTERVAL: Duration = Duration::from_millis(8);
+/// The least time between two requests if the manager names none, and its bound otherwise.
+const DEFAULT_INTERVAL: Duration = Duration::from_millis(2);
+const MAX_INTERVAL: Duration = Duration::from_millis(100);
+
+/// The rounds for which the local map is known to have included some set of changes.
+#[derive(Default)]
+struct Progress {
+    confirmed_round: u64,
+    /// The round and the revision of the oldest and of the latest answer whose revision the local map lacks.
+    early_answers: Vec<(u64, u64)>,
+}
+
+impl Progress {
+    fn add_answer(&mut self, round: u64, revision: u64) {
+        self.early_answers.truncate(1);
+        self.early_answers.push((round, revision));
+    }
+
+    /// Returns whether the map at `local_revision` confirms further rounds.
+    fn apply_answers(&mut self, local_revision: u64) -> bool {
+        let previous_round = self.confirmed_round;
+        self.early_answers.retain(|&(round, revision)| {
+            if revision <= local_revision {
+                self.confirmed_round = self.confirmed_round.max(round);
+            }
+            round > self.confirmed_round
+        });
+        self.confirmed_round > previous_round
+    }
+}
 
 #[derive(Default)]
 pub(crate) struct ManagerConfirmation {
-    /// The local map includes every change that had committed when a read up to this round arrived.
-    confirmed_round: u64,
-    /// The round and the revision of the oldest answer whose revision the local map lacks.
-    early_answer: Option<(u64, u64)>,
+    /// For the changes of this server's partitions, and for all changes.
+    own_progress: Progress,
+    map_progress: Progress,
     needed_round: u64,
     requested_round: u64,
     requested_at: RunTime,
+    min_interval: Duration,
 }
 
 impl ManagerConfirmation {
+    /// Returns whether the local map has every change of this server's partitions that had committed during `round`.
     #[inline]
     pub fn is_confirmed(&self, round: u64) -> bool {
-        round <= self.confirmed_round
+        round <= self.own_progress.confirmed_round
+    }
+
+    /// The same for all changes.
+    pub fn is_map_confirmed(&self, round: u64) -> bool {
+        round <= self.map_progress.confirmed_round
     }
 
     /// Asks for a confirmation of the reads of `round`. Call it again if none follows.
@@ -35,13 +70,12 @@ impl ManagerConfirmation {
     }
 
     /// Returns the time at which a request is due, if one is needed. At most one is in flight.
-    pub fn get_due_time(&self, store_count: usize, round_trip: Duration) -> Option<RunTime> {
+    pub fn get_due_time(&self, round_trip: Duration) -> Option<RunTime> {
         let interval = match self.is_confirmed(self.requested_round) {
             true => Duration::ZERO,
             false => RETRY_INTERVAL + round_trip * 2,
         };
-        (!self.is_confirmed(self.needed_round))
-            .then(|| self.requested_at + interval.max(INTERVAL_PER_STORE * store_count as u32))
+        (!self.is_confirmed(self.needed_round)).then(|| self.requested_at + interval.max(self.min_interval))
     }
 
     /// Records a request that is sent at the end of `round`. Returns whether the previous one is unanswered.
@@ -51,17 +85,40 @@ impl ManagerConfirmation {
         is_retry
     }
 
-    /// Records an answer, if any, and returns whether the map at `local_revision` confirms further rounds.
-    pub fn record_progress(&mut self, answer: Option<(u64, u64)>, local_revision: u64) -> bool {
-        let previous_round = self.confirmed_round;
-        let answers = self.early_answer.take().into_iter().chain(answer);
-        for (round, revision) in answers.filter(|&(round, _)| round <= self.requested_round) {
-            if revision <= local_revision {
-                self.confirmed_round = self.confirmed_round.max(round);
-            } else {
-                self.early_answer.get_or_insert((round, revision));
-            }
+    /// Records the answer that the map was at `revision` after `round`. A manager of release 0.3.0 sends no `details`.
+    pub fn record_answer(&mut self, round: u64, revision: u64, details: Option<ConfirmationDetails>) {
+        if round <= self.requested_round {
+            self.own_progress.add_answer(round, details.map_or(revision, |details| details.own_revision));
+            self.map_progress.add_answer(round, revision);
+            self.min_interval =
+                details.map_or(DEFAULT_INTERVAL, |details| details.min_interval.min(MAX_INTERVAL));
         }
-        self.confirmed_round > previous_round
+    }
+
+    /// Returns whether the map at `local_revision` confirms further reads.
+    pub fn apply_answers(&mut self, local_revision: u64) -> bool {
+        self.map_progress.apply_answers(local_revision);
+        self.own_progress.apply_answers(local_revision)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn read_waits_only_for_the_changes_of_its_own_server() {
+        let mut confirmation = ManagerConfirmation::default();
+        confirmation.record_request(5, RunTime::default());
+        confirmation.record_answer(
+            5,
+            900,
+            Some(ConfirmationDetails { own_revision: 7, min_interval: Duration::ZERO }),
+        );
+        let results = [6, 7, 900].map(|revision| {
+            confirmation.apply_answers(revision);
+            (confirmation.is_confirmed(5), confirmation.is_map_confirmed(5))
+        });
+        assert_eq!(results, [(false, false), (true, false), (true, true)]);
     }
 }

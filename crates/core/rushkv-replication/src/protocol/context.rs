@@ -123,9 +123,11 @@ impl Context {
         self.peers.get_linked_indices().to_vec().into_iter().for_each(|peer| self.watch_peer(peer));
     }
 
-    /// Returns how long a read waits for `peer` before the manager is asked too.
+    /// Returns how long a read waits for `peer` before the manager is asked too. On a busy machine, round trips often exceed
+    /// any multiple of their floor.
     pub fn get_answer_timeout(&self, peer: PeerIndex) -> Duration {
-        MIN_ANSWER_TIMEOUT + self.peers[peer].monitor.window.get_floor() * 3
+        let window = &self.peers[peer].monitor.window;
+        MIN_ANSWER_TIMEOUT + (window.get_floor() * 3).max(window.get_tail(self.get_run_time()))
     }
 
     /// Returns whether `peer` has left the read of `arrival`, or a probe, unanswered for that long.

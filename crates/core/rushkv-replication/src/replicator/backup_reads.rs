@@ -1,6 +1,6 @@
 //! The calls for reads at backups, and the exchange of confirmations with the manager.
 
-use rushkv_types::control::ManagerRequest;
+use rushkv_types::control::{ConfirmationDetails, ManagerRequest};
 use rushkv_types::driver::Host;
 use rushkv_types::extension::Extensions;
 use rushkv_types::{Duration, Instant, PartitionId};
@@ -97,14 +97,26 @@ impl Replicator {
     /// Returns whether the map includes every change that had committed at `arrival`. If not, asks the manager. Call it again in later turns.
     pub fn confirm_map(&mut self, arrival: Arrival) -> bool {
         self.context.confirmation.request_round(arrival.round);
-        self.context.confirmation.is_confirmed(arrival.round)
+        self.context.confirmation.is_map_confirmed(arrival.round)
     }
 
-    /// Counts the manager's `answer`, which is a round and a revision, and any earlier one that the map has reached.
-    pub(super) fn record_confirmation(&mut self, answer: Option<(u64, u64)>) {
+    /// Records the manager's answer that the map was at `revision` after `round`.
+    pub(super) fn record_confirmation(
+        &mut self,
+        round: u64,
+        revision: u64,
+        details: Option<ConfirmationDetails>,
+    ) {
         // The managers from before a rebuild do not know the later changes.
-        let answer = answer.filter(|&(_, revision)| revision >= self.promise.min_revision);
-        if self.context.confirmation.record_progress(answer, self.context.map.revision) {
+        if revision >= self.promise.min_revision {
+            self.context.confirmation.record_answer(round, revision, details);
+            self.apply_confirmations();
+        }
+    }
+
+    /// Counts the manager's answers that the map has reached.
+    pub(super) fn apply_confirmations(&mut self) {
+        if self.context.confirmation.apply_answers(self.context.map.revision) {
             self.wake_confirmation_waiters();
         }
     }
@@ -124,7 +136,7 @@ impl Replicator {
         let (round, now) = (context.round, context.get_run_time());
         context.round += 1;
         let round_trip = context.manager.window.get_floor();
-        match context.confirmation.get_due_time(context.map.stores.len(), round_trip) {
+        match context.confirmation.get_due_time(round_trip) {
             Some(due_at) if due_at > now => return context.clock.now + (due_at - now),
             Some(_) => {
                 let is_retry = context.confirmation.record_request(round, now);

@@ -12,8 +12,8 @@ use rushkv_types::control::{
     FromManager, Heartbeat, LogDetails, LogSuffix, ManagerReply, ManagerRequest, PrimaryReport,
     ReplicaPosition, StoreReport, ToManager,
 };
-use rushkv_types::driver::Host;
-use rushkv_types::frame::FrameError;
+use rushkv_types::driver::{FrameLane, Host};
+use rushkv_types::frame::{FrameError, FrameKind, encode_frame};
 use rushkv_types::survey::LOST_HISTORY_INCREMENT;
 use rushkv_types::{Address, ClusterId, Epoch, MapDelta, PartitionId, StoreId, StoreState, Version};
 
@@ -86,8 +86,10 @@ impl Replicator {
                     )));
                 }
             }
-            ManagerReply::Confirmation { member, round, revision } if member == self.context.member => {
-                self.record_confirmation(Some((round, revision)))
+            ManagerReply::Confirmation { member, round, revision, extensions }
+                if member == self.context.member =>
+            {
+                self.record_confirmation(round, revision, extensions.get().ok().flatten())
             }
             ManagerReply::Fork { store, point, may_rejoin } if store == own_store => {
                 self.handle_fork(host, point, may_rejoin)
@@ -97,6 +99,10 @@ impl Replicator {
             | ManagerReply::Confirmation { .. }
             | ManagerReply::StoreInUse { .. }
             | ManagerReply::Release { .. } => {}
+            ManagerReply::RelayHealth { addresses, health } => {
+                let frame = encode_frame(FrameKind::Health, &health);
+                addresses.iter().for_each(|address| host.send_frame(address, FrameLane::Control, &frame));
+            }
             ManagerReply::Survey(request) => self.handle_survey(host, &message.sender, request),
             ManagerReply::Map(delta) => {
                 if self.handle_manager_delta(host, message.sender, delta).is_err() {
@@ -211,6 +217,12 @@ impl Replicator {
                     context.count_event("replication_damaged_log_registered");
                 }
             }
+            None if has_history && context.map.get_deletion_revision() > 0 => {
+                host.stop_node(Err(format!(
+                    "store {store} was removed from the cluster or replaced, and its record has been deleted since; start with \
+                     an empty data directory, and keep this one if it may hold writes that the cluster lacks"
+                )));
+            }
             // Its entries may contradict those that the cluster has committed without it.
             None if has_history && context.map.revision >= LOST_HISTORY_INCREMENT => {
                 host.stop_node(Err(format!(
@@ -237,7 +249,7 @@ impl Replicator {
             self.apply_configurations(self.context.map.iter_partition_ids());
         }
         self.context.notify_server(Notification::MapChanged(change));
-        self.record_confirmation(None);
+        self.apply_confirmations();
         self.request_immediate_tick(has_store_changes);
         Ok(())
     }
@@ -283,7 +295,7 @@ impl Replicator {
             && context.checkpoint.stored_cluster.is_some()
             && (map.stores.contains_key(&context.member.store)
                 || !self.has_history()
-                || (1..LOST_HISTORY_INCREMENT).contains(&map.revision))
+                || (1..LOST_HISTORY_INCREMENT).contains(&map.revision) && map.get_deletion_revision() == 0)
         {
             let record = map.stores.get(&context.member.store);
             let request = ManagerRequest::Register {

@@ -71,7 +71,9 @@ impl Reconfigurations {
                 continue;
             }
             let Some([former_primary, former_backups @ ..]) = former_members.as_deref() else { continue };
-            let get_address = |member: &Member| &map.stores[&member.store].info.client_address;
+            let get_address = |member: &Member| {
+                map.stores.get(&member.store).map_or("a removed server", |record| &record.info.client_address)
+            };
             let change = if *former_primary != own_member {
                 let silence = replicator.get_peer_silence(*former_primary).unwrap_or_default();
                 Change {
