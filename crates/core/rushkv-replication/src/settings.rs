@@ -18,7 +18,7 @@ pub struct Timeouts {
     pub max_failure_timeout: Duration,
     /// How long a primary that answers, but does not work, may keep its role.
     pub takeover_delay: Duration,
-    /// How long a pair of servers exchanges probes after its last read or entry.
+    /// The longest time for which a pair of servers exchanges probes after its last read or entry.
     pub idle_timeout: Duration,
 }
 

@@ -36,6 +36,7 @@ mod calls;
 mod fences;
 mod hedge_policy;
 mod hedging;
+mod hints;
 mod hot_slots;
 mod item_returns;
 mod link;
@@ -63,6 +64,7 @@ use self::calls::{CallIndex, CallState, CallTable, LARGE_CALL_BYTES, Owner, Phas
 use self::fences::Fences;
 use self::hedge_policy::HedgePolicy;
 use self::hedging::HedgeSchedule;
+use self::hints::HintSchedule;
 use self::hot_slots::HotSlots;
 use self::item_returns::UnsentReturn;
 use self::link::{Link, LinkState};
@@ -196,6 +198,7 @@ pub struct ClientCore<Token> {
     hot_slots: HotSlots,
     hedge_policy: HedgePolicy,
     hedge_schedule: HedgeSchedule,
+    hint_schedule: HintSchedule,
     links: Vec<Link>,
     peak_capacity: PeakCapacity,
     server_indexes: BTreeMap<Address, ServerIndex>,
@@ -237,6 +240,7 @@ impl<Token> ClientCore<Token> {
             hot_slots: HotSlots::new(),
             hedge_policy: HedgePolicy::new(),
             hedge_schedule: HedgeSchedule::default(),
+            hint_schedule: HintSchedule::default(),
             links: Vec::new(),
             peak_capacity: PeakCapacity::default(),
             server_indexes: BTreeMap::new(),
@@ -461,6 +465,11 @@ impl<Token> ClientCore<Token> {
         let (server, read_mode) = (call.server, call.read_mode);
         let link = &self.links[server as usize];
         (call.phase, call.flush_count) = (Phase::Sent(link.generation), link.flush_count);
+        // A blocked pop is no sign of a failure.
+        if read_mode == ReadMode::Primary && call.pop_source.is_none() {
+            let partition = get_partition(call.slot, self.partitions.len() as u32);
+            self.hint_schedule.record_call(server, partition.to_index());
+        }
         self.write_attempt(index, server, read_mode);
     }
 

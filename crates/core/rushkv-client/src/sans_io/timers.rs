@@ -49,6 +49,7 @@ impl<Token> ClientCore<Token> {
 
         self.fail_abandoned_calls(complete);
         let next_hedge_at = self.hedge_late_reads(now);
+        self.send_due_hints(now);
         for connection in self.connections_to_close.drain(..) {
             transport.close_connection(connection);
         }
@@ -68,6 +69,7 @@ impl<Token> ClientCore<Token> {
             .min(next_retry_at)
             .min(next_flush_at)
             .min(next_hedge_at)
+            .min(self.schedule_hints(now))
             .min(self.get_oldest_deadline())
     }
 

@@ -1,9 +1,10 @@
 //! Measures one peer, and decides when to probe it.
 //!
 //! Every frame echoes the latest send time received from the other side, so ordinary traffic measures the round trip. A
-//! *probe* is a frame that asks for an immediate answer. A primary is *active* toward its followers for a while after each
-//! read or entry, and probes them whenever its latest echo is getting old. A follower that expects those frames probes
-//! when they stop. An idle pair exchanges nothing.
+//! *probe* is a frame that asks for an immediate answer. Each read or entry makes a primary *active* toward its followers
+//! for a short time, so probes stay proportional to the traffic. An active primary probes whenever its latest echo is getting
+//! old, and its follower probes when those frames stop. Any other reason for suspicion causes one *check*, which ends with
+//! the first answer. An idle pair exchanges nothing.
 
 use rushkv_types::{Duration, Instant, PartitionId, Version};
 use serde::{Deserialize, Serialize};
@@ -15,6 +16,11 @@ use crate::clock::{Clock, RunTime};
 use crate::settings::{TICK_INTERVAL, Timeouts};
 use crate::storage::write_limit::WriteLimit;
 
+/// The activity that a use of a peer adds, if the previous one is at most twice as long ago.
+const ACTIVITY_PER_USE: Duration = Duration::from_millis(50);
+/// Uses within this time count as one, because a request uses its peers at each of its steps. It is also the activity of an
+/// isolated use, which ends before the first periodic probe.
+const USE_MERGE_PERIOD: Duration = Duration::from_millis(12);
 const MAX_PROBE_INTERVAL: Duration = Duration::from_millis(200);
 /// A peer that is not linked counts in the comparison of latencies for this long after a backup has probed it.
 const REFERENCE_LIFETIME: Duration = Duration::from_secs(2);
@@ -27,7 +33,7 @@ pub(crate) struct Echo {
     /// The time since its receipt, which is not part of the round trip.
     pub delay_us: u32,
     pub is_probe: bool,
-    /// The sender will keep sending frames.
+    /// The sender will send another frame within the probe interval.
     pub is_active: bool,
 }
 
@@ -101,7 +107,9 @@ pub(crate) struct PeerMonitor {
     overdue_since: Option<RunTime>,
 
     active_until: RunTime,
-    watched_until: RunTime,
+    used_at: Option<RunTime>,
+    /// The peer is watched until it has answered a frame from after this time.
+    checked_at: Option<Instant>,
     is_peer_active: bool,
 }
 
@@ -118,6 +126,7 @@ impl PeerMonitor {
             return false;
         }
         self.latest_echo = echo.time;
+        self.checked_at.take_if(|time| echo.time >= *time);
         let answered_probe = self.window.pending_since.take_if(|_| echo.time >= self.first_probe_at);
         // A pause of this process would distort the sample.
         if echo.time >= clock.resumed_at {
@@ -167,7 +176,7 @@ impl PeerMonitor {
             time: self.peer_sent_at,
             delay_us: u32::try_from((clock.now - self.received_at).as_micros()).unwrap_or(u32::MAX),
             is_probe: std::mem::take(&mut self.is_probe_queued),
-            is_active: self.is_active(clock.run_time),
+            is_active: self.is_active(clock.run_time + self.get_probe_interval()),
         }
     }
 
@@ -184,10 +193,16 @@ impl PeerMonitor {
         self.is_probe_queued = true;
     }
 
-    /// Records that this server, as a primary, needs the peer until `time`.
+    /// Records that this server, as a primary, needs the peer. The pair stays active for at most `idle_timeout`.
     #[inline]
-    pub fn extend_activity(&mut self, time: RunTime) {
-        self.active_until = time;
+    pub fn record_use(&mut self, idle_timeout: Duration, now: RunTime) {
+        let activity = match self.used_at.map(|time| now - time) {
+            Some(gap) if gap < USE_MERGE_PERIOD && self.is_active(now) => return,
+            Some(gap) if gap <= ACTIVITY_PER_USE * 2 => ACTIVITY_PER_USE,
+            _ => USE_MERGE_PERIOD,
+        };
+        self.used_at = Some(now);
+        self.active_until = (self.active_until.max(now) + activity).min(now + idle_timeout);
     }
 
     #[inline]
@@ -195,23 +210,28 @@ impl PeerMonitor {
         now <= self.active_until && self.active_until != RunTime::default()
     }
 
-    /// Checks until `time` that the peer answers, although the pair may be idle.
-    pub fn extend_watch(&mut self, time: RunTime) {
-        self.watched_until = self.watched_until.max(time);
+    /// Checks once that the peer answers, although the pair may be idle.
+    pub fn start_check(&mut self, clock: &Clock) {
+        self.checked_at = Some(clock.now);
     }
 
     /// Returns whether a failure of the peer would be detected.
     pub fn is_watched(&self, now: RunTime) -> bool {
         self.is_peer_active
-            || now <= self.active_until.max(self.watched_until)
+            || self.is_active(now)
+            || self.checked_at.is_some()
             || self.window.pending_since.is_some()
             || !self.record.health.is_working()
             || self.report.is_isolated
     }
 
+    fn get_probe_interval(&self) -> Duration {
+        self.timeout * 2 / 3
+    }
+
     /// Returns whether a watched peer should be probed now.
     pub fn is_probe_due(&self, clock: &Clock) -> bool {
-        let mut interval = self.timeout * 2 / 3;
+        let mut interval = self.get_probe_interval();
         if let Some(duration) = self.record.get_failure_duration(clock.run_time) {
             interval = interval.max((duration / 8).min(MAX_PROBE_INTERVAL));
         }
@@ -270,7 +290,7 @@ impl PeerMonitor {
     /// Forgets what was pending when the peer was last linked.
     pub fn restart_watch(&mut self) {
         (self.window.pending_since, self.late_entry, self.is_reset) = (None, None, false);
-        (self.report, self.is_peer_active, self.record.health) = Default::default();
+        (self.report, self.is_peer_active, self.checked_at, self.record.health) = Default::default();
     }
 
     /// Classifies the peer. If it has resumed working, returns how long it had failed.

@@ -20,6 +20,7 @@ pub(crate) struct SaturationDetector {
     backlog_duration: Duration,
     had_backlog: bool,
     saturated_until: RunTime,
+    was_saturated: bool,
 }
 
 impl SaturationDetector {
@@ -44,6 +45,12 @@ impl SaturationDetector {
 
     pub fn is_saturated(&self, now: RunTime) -> bool {
         now < self.saturated_until
+    }
+
+    /// Returns whether [`Self::is_saturated`] has changed since the previous call.
+    pub fn take_change(&mut self, now: RunTime) -> bool {
+        let is_saturated = self.is_saturated(now);
+        std::mem::replace(&mut self.was_saturated, is_saturated) != is_saturated
     }
 
     /// Returns the factor by which the tolerated latencies are longer than usual.

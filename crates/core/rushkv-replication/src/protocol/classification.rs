@@ -1,8 +1,10 @@
 //! Gives the classifier the measurements of the manager, the disk and the peers in each tick.
 
-use rushkv_types::Duration;
+use rushkv_types::{Duration, Epoch, FeatureVersion, PartitionId};
 
 use super::context::Context;
+use super::messages::{Envelope, Message};
+use super::peers::PeerIndex;
 use crate::health::classifier::{Baseline, Health, classify_resource, compute_max_floor, compute_median};
 use crate::health::disk::HARMLESS_DISK_LATENCY;
 use crate::health::peer::{PeerMonitor, SelfReport};
@@ -72,6 +74,8 @@ impl Context {
         let (now, timeouts) = (self.get_run_time(), &self.settings.timeouts);
         let (latency, factor) = match monitor.report.is_saturated || self.health.saturation.is_saturated(now)
         {
+            // An idle pair has not measured the turns of the overloaded server.
+            true if !monitor.window.is_current(now) => (MAX_WORKING_LATENCY, SATURATED_TIMEOUT_FACTOR),
             true => (
                 monitor.window.get_peak(now).max(monitor.get_recurring_latency(now)),
                 SATURATED_TIMEOUT_FACTOR,
@@ -93,6 +97,10 @@ impl Context {
     pub fn update_health(&mut self) -> bool {
         let max_floor = self.update_common_timeout();
         self.update_manager_health();
+        // An idle peer must know that before it checks this server.
+        if self.health.saturation.take_change(self.get_run_time()) {
+            self.peers.queue_frames_to_all();
+        }
         self.update_fitness() | self.update_peer_health(max_floor)
     }
 
@@ -201,6 +209,20 @@ impl Context {
         engine.detect_stalled_load(now) | engine.detect_stalled_checkpoint(is_limited && has_better_peer, now)
     }
 
+    /// Tells the working peers that `suspect` is unreachable. Their pairs with it may be idle.
+    fn spread_suspicion(&mut self, suspect: PeerIndex) {
+        if self.get_feature_version() < FeatureVersion::V1 {
+            return;
+        }
+        let message = Message::Suspicion(self.peers[suspect].member.store);
+        let envelope = Envelope { partition: PartitionId::FIRST, primary_epoch: Epoch::NONE, message };
+        for index in self.peers.get_linked_indices().to_vec() {
+            if self.peers[index].health.is_working() {
+                self.peers.queue_message(index, &envelope);
+            }
+        }
+    }
+
     fn update_peer_health(&mut self, max_floor: Duration) -> bool {
         let (now, timeouts) = (self.get_run_time(), self.settings.timeouts);
         let (mut has_changes, mut watched_count, mut late_count) = (false, 0, 0);
@@ -227,6 +249,8 @@ impl Context {
                 tracing::debug!(address = peer.address, health = ?peer.health, ?timeout, "the health of a peer changed");
                 has_changes = true;
             }
+            let has_become_silent =
+                peer.is_current && peer.health == Health::Unreachable && previous != peer.health;
             self.health.has_backlogged_peer |= peer.get_write_limit().is_some();
             self.health.has_full_peer |= peer.has_full_disk();
             if peer.is_current && peer.monitor.is_watched(now) {
@@ -234,6 +258,9 @@ impl Context {
                 late_count += usize::from(!peer.monitor.is_prompt(now));
             }
             self.probe_reference_of_late_peer(index);
+            if has_become_silent {
+                self.spread_suspicion(index);
+            }
             // No permitted timeout would have outlasted a longer failure.
             if failure_duration.is_some_and(|duration| duration + timeout <= timeouts.max_failure_timeout) {
                 self.count_event("replication_peer_failed_briefly");

@@ -108,13 +108,13 @@ impl Context {
     /// Records that a local primary needs `peer`, which keeps its lease renewed and its failure detectable for a while.
     #[inline]
     pub fn record_activity(&mut self, peer: PeerIndex) {
-        self.peers[peer].monitor.extend_activity(self.clock.run_time + self.settings.timeouts.idle_timeout);
+        self.peers[peer].monitor.record_use(self.settings.timeouts.idle_timeout, self.clock.run_time);
         self.health.has_watched_peer = true;
     }
 
-    /// Checks for a while that `peer` answers, although the pair may be idle.
+    /// Checks once that `peer` answers, although the pair may be idle.
     pub fn watch_peer(&mut self, peer: PeerIndex) {
-        self.peers[peer].monitor.extend_watch(self.clock.run_time + self.settings.timeouts.idle_timeout);
+        self.peers[peer].monitor.start_check(&self.clock);
         self.health.has_watched_peer = true;
     }
 

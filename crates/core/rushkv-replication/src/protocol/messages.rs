@@ -1,6 +1,6 @@
 //! The body of a peer frame: one [`FrameHeader`], then any number of [`Envelope`]s.
 
-use rushkv_types::{EntryId, Epoch, Instant, Member, PartitionId, Version, WallTime};
+use rushkv_types::{EntryId, Epoch, Instant, Member, PartitionId, StoreId, Version, WallTime};
 use serde::{Deserialize, Serialize};
 
 use super::lease::{Grant, LeaseRequest};
@@ -82,6 +82,8 @@ pub(crate) enum Message<'a> {
     DigestMismatch {
         version: Version,
     },
+    /// The sender has found this store unreachable, so the receiver should check it too. It concerns no partition.
+    Suspicion(StoreId),
 }
 
 /// A follower's progress.

@@ -41,6 +41,11 @@ impl Replicator {
         );
         if let Role::Follower(follower) = role
             && is_hedge
+        {
+            context.watch_peer(follower.primary);
+        }
+        if let Role::Follower(follower) = role
+            && is_hedge
             && state.cache.is_none()
         {
             let heard_at = context.peers[follower.primary].monitor.get_receipt_time();

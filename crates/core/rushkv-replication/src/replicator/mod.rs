@@ -194,6 +194,10 @@ impl Replicator {
             self.drop_leases();
             self.request_immediate_tick(false);
         }
+        // The probes of these requests would otherwise start their timeouts at the previous tick of an idle server.
+        if now - self.context.clock.now >= MAX_READING_GAP {
+            self.read_clock(host);
+        }
     }
 
     /// Returns whether a wall clock that shows `wall_time` at `now` ends all leases.
@@ -266,6 +270,10 @@ impl Replicator {
         }
         while !body.is_empty() {
             for Envelope { partition, primary_epoch, message } in self.take_envelopes(&mut body) {
+                if let Message::Suspicion(store) = message {
+                    self.context.peers.find_link(store).inspect(|&suspect| self.context.watch_peer(suspect));
+                    continue;
+                }
                 if let Message::DisputedTime(time) = message {
                     self.handle_disputed_time(time, header.echo.time);
                     continue;

@@ -108,7 +108,7 @@ impl Replicator {
         Some(peer.monitor.window.get_pending_duration(self.context.get_run_time()))
     }
 
-    /// Probes every peer that shares a partition with this server for a while, so that [`Self::get_peer_silence`] covers idle ones.
+    /// Probes every peer that shares a partition with this server, so that [`Self::get_peer_silence`] covers idle ones.
     pub fn watch_peers(&mut self) {
         self.context.watch_linked_peers();
     }

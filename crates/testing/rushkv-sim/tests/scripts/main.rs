@@ -30,6 +30,7 @@ mod manager_rebuild;
 mod membership;
 mod networks;
 mod placement_groups;
+mod probes;
 mod reconciliation;
 mod reply_timeouts;
 mod restart;

@@ -1,0 +1,71 @@
+//! Probes are proportional to the traffic, and a pair with little traffic still fails over quickly.
+
+use std::cell::Cell;
+use std::rc::Rc;
+
+use rushkv_sim::plan::FaultKind;
+use rushkv_types::frame::{FrameKind, split_frame};
+
+use crate::harness::{Script, run_adjusted_script, run_script};
+
+/// Longer than any activity of a pair.
+const IDLE_DURATION_MS: u64 = 3_000;
+
+/// Returns a counter of the frames between servers from now on.
+fn count_peer_frames(script: &mut Script) -> Rc<Cell<u64>> {
+    let frame_count = Rc::new(Cell::new(0));
+    let counter = frame_count.clone();
+    script.simulation.world.network.frame_filter = Some(Box::new(move |_, frame| {
+        counter.set(counter.get() + u64::from(matches!(split_frame(frame), Ok((FrameKind::Peer, _)))));
+    }));
+    frame_count
+}
+
+#[test]
+fn sparse_requests_start_no_periodic_probes() {
+    run_script(|script| {
+        script.run_for(IDLE_DURATION_MS);
+        for (command, max_frame_count) in [("GET {s}:k", 8), ("SET {s}:k 1", 24)] {
+            let frame_count = count_peer_frames(script);
+            for _ in 0..10 {
+                script.execute_command(command);
+                script.run_for(500);
+            }
+            assert!(frame_count.get() <= 10 * max_frame_count, "{command}: {frame_count:?}");
+        }
+    });
+}
+
+#[test]
+fn hint_of_a_client_replaces_a_frozen_idle_primary() {
+    for command in ["GET {s}:k", "SET {s}:k 1"] {
+        run_script(|script| {
+            script.run_for(IDLE_DURATION_MS);
+            let primary = script.get_primary();
+            script.inject_fault(&[primary], FaultKind::Freeze, 1_000);
+            script.submit_command(command);
+            let elapsed_ms = script.wait_until(|script| script.get_primary() != primary);
+            assert!(elapsed_ms <= 50, "{command}: the failover took {elapsed_ms} ms");
+        });
+    }
+}
+
+#[test]
+fn failure_that_one_pair_detects_replaces_the_idle_primaries_of_its_server() {
+    run_adjusted_script(
+        |plan| plan.topology.partition_count = 12,
+        |script| {
+            script.run_for(IDLE_DURATION_MS);
+            let (machine, primary) = (script.get_primary(), script.get_configuration().primary);
+            let [_, first_backup, _] = script.get_members();
+            script.inject_fault(&[machine], FaultKind::Freeze, 1_000);
+            let session = script.open_session(first_backup);
+            script.send_lines(session, "RKV.PARTITION 0 VERSION");
+            let elapsed_ms = script.wait_until(|script| {
+                let mut configurations = script.simulation.cluster.map.partitions.iter();
+                configurations.all(|configuration| !configuration.contains_store(primary.store))
+            });
+            assert!(elapsed_ms <= 70, "the last partition lost the server after {elapsed_ms} ms");
+        },
+    );
+}
