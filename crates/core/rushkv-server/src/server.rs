@@ -607,6 +607,9 @@ impl Node for Server {
             .min(forwarding_deadline)
             .min(client_deadline);
         let deadline = if has_more_work { self.now } else { deadline };
+        if host.has_pending_input() {
+            self.arrival_clock.record_input(started_at + turn_duration);
+        }
         let deadline = self.arrival_clock.finish_turn(started_at + turn_duration, deadline);
         self.record_turn(started_at + turn_duration, deadline);
         deadline

@@ -19,11 +19,10 @@ use rushkv_types::StoreInfo;
 use rushkv_types::storage::Storage;
 
 use super::damaged_store::{empty_released_store, open_engine, salvage_store};
+use super::machine::{compute_io_thread_count, fit_memory_budget, read_memory_limit};
 use super::memory::{configure_allocators, start_memory_monitor};
 use super::{Endpoint, NodeOptions, NodeProcess, parse_address};
 use crate::credentials::read_users;
-
-const MIN_MEMORY_BYTES: u64 = 128 << 20;
 
 /// The options of `rushkv server`.
 #[derive(clap::Args)]
@@ -52,7 +51,8 @@ pub struct ServerOptions {
     /// The zone failure domain.
     #[arg(long, value_name = "NAME", default_value = "default")]
     zone: String,
-    /// The resident memory of the process, such as 512MiB or 8GiB. At least 128MiB.
+    /// The resident memory of the process, such as 512MiB or 8GiB. At least 128MiB. A server uses at most 7/8 of its
+    /// container's limit.
     #[arg(long, value_name = "SIZE", default_value = "1GiB", value_parser = parse_size)]
     memory: u64,
     #[command(flatten)]
@@ -95,6 +95,9 @@ struct TuningOptions {
     /// Always copy at --max-copy-rate instead of adapting to latency.
     #[arg(long)]
     fixed_copy_rate: bool,
+    /// The most threads that read and write client sockets while the event loop is busy [default: one per further core, at most 7].
+    #[arg(long, value_name = "COUNT")]
+    io_threads: Option<u8>,
     /// Always reserve this core for the event loop, instead of any core while the loop is busy. The other threads use the
     /// remaining cores of the process.
     #[arg(long, value_name = "CORE")]
@@ -166,11 +169,8 @@ fn get_default_host(peers: &Endpoint) -> &str {
 
 /// Runs a server until it is stopped.
 pub fn run_server(options: &ServerOptions) -> anyhow::Result<()> {
-    ensure!(
-        options.memory >= MIN_MEMORY_BYTES,
-        "memory is {} bytes, expected at least 128MiB",
-        options.memory
-    );
+    let memory_bytes = fit_memory_budget(options.memory, read_memory_limit())? as usize;
+    let io_thread_count = options.tuning.io_threads.map_or_else(compute_io_thread_count, usize::from);
     let clients = Endpoint::resolve(&options.listen, options.advertise.as_deref(), "--advertise")?;
     let peers =
         Endpoint::resolve(&options.peer_listen, options.peer_advertise.as_deref(), "--peer-advertise")?;
@@ -181,7 +181,6 @@ pub fn run_server(options: &ServerOptions) -> anyhow::Result<()> {
         zone: options.zone.clone(),
     };
     let mut settings = ServerSettings::new(ReplicationSettings::new(info, options.node.managers.clone()));
-    let memory_bytes = options.memory as usize;
     let block_cache_bytes = settings.set_memory_budget(memory_bytes);
     configure_allocators(memory_bytes);
     let loop_cpu = options.tuning.loop_cpu.map(LoopCpu::reserve).transpose()?;
@@ -206,6 +205,13 @@ pub fn run_server(options: &ServerOptions) -> anyhow::Result<()> {
         })?;
         process.driver_settings.client_listeners.push(bind_listener((ip, replica_port).into())?);
     }
+    if memory_bytes < options.memory as usize {
+        let [requested, budget] = [options.memory, memory_bytes as u64].map(format_bytes);
+        tracing::warn!(
+            "memory {requested} does not fit into the container's limit, so the server uses {budget}"
+        );
+    }
+    process.driver_settings.io_thread_count = io_thread_count;
     process.driver_settings.loop_cpu = loop_cpu;
     process.driver_settings.uses_io_uring = options.tuning.select_io_uring();
     process.driver_settings.reserves_busy_cpu = loop_cpu.is_none() && !options.tuning.no_loop_cpu;
