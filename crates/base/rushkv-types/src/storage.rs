@@ -181,6 +181,12 @@ pub fn get_replica_range(replica: ReplicaId) -> Range<Vec<u8>> {
     prefix.to_vec()..[&prefix[..], &[0xff]].concat()
 }
 
+/// Returns the part of [`get_replica_range`] that is equal on all members. The retained log follows it.
+pub fn get_replica_data_range(replica: ReplicaId) -> Range<Vec<u8>> {
+    let prefix = get_replica_prefix(replica);
+    prefix.to_vec()..[&prefix[..], &[0xfe]].concat()
+}
+
 /// Returns the engine key of the entry at `version` of a superseded log. Its value is the payload.
 pub fn build_entry_key(replica: ReplicaId, version: Version) -> Vec<u8> {
     [&get_replica_prefix(replica)[..], &version.0.to_be_bytes()].concat()

@@ -7,6 +7,7 @@
 mod asynchronous;
 mod cluster_pin;
 mod error;
+mod feed;
 mod fence_table;
 mod pipeline;
 mod sans_io;
@@ -16,8 +17,10 @@ mod settings;
 pub use asynchronous::*;
 pub use cluster_pin::{CLUSTER_COMMAND, ClusterPin};
 pub use error::{CallError, Cause, is_retryable_error, parse_moved_error};
+pub use feed::{FeedCore, FeedCursor, FeedError, FeedOptions};
 pub use fence_table::FenceTable;
 pub use pipeline::{BatchId, Pipeline, ReplyAllowance, StepResult};
+pub use rushkv_commands::changes;
 pub use sans_io::{
     CallReply, CallResult, ClientCore, ClientCounters, MIN_REPLY_TIMEOUT, Request, ServerIndex, Transport,
     WriteId,

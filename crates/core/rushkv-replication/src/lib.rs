@@ -39,7 +39,7 @@ pub use api::{
 };
 pub use protocol::digest::COMPARISON_TIMEOUT;
 pub use protocol::lease::MAX_LEASE;
-pub use replicator::Replicator;
+pub use replicator::{LogProgress, Replicator};
 pub use settings::{CopyPacing, ReplicationSettings, Timeouts};
 pub use size_class::SizeClass;
 pub use storage::catalog_copy::remove_catalog_copy;
@@ -48,6 +48,7 @@ pub use storage::quarantine::{
     DAMAGED_MARKER, Quarantine, RELEASED_MARKER, SALVAGE_MARKER, check_store_marker, has_marker, mark_damage,
 };
 pub use storage::recovery::{RecoveredStore, read_store};
+pub use storage::retained_log::RetainedLog;
 pub use storage::salvage::{DataModel, salvage_replicas};
 pub use storage::superseded::SUPERSEDED_MARKER;
 pub use version_audit::{find_newer_message, find_newer_record};

@@ -30,6 +30,7 @@ use crate::frontend::clients::Clients;
 use crate::frontend::departures::Departures;
 use crate::frontend::local::CommandResult;
 use crate::frontend::topology::Topology;
+use crate::retention::feed::{FeedCompletion, Feeds};
 use crate::{HashMap, ServerCounters, ServerSettings, ServerStatistics, create_hash_map};
 
 /// The resolution of request timeouts. No sweep is scheduled while no request waits.
@@ -92,6 +93,7 @@ pub struct Server {
     pub(crate) admin_requests: HashMap<u64, Origin>,
     pub(crate) verifications: BTreeMap<PartitionId, Vec<Origin>>,
     pub(crate) exports: Exports,
+    pub(crate) feeds: Feeds,
     pub(crate) hot_keys: HotKeySampler,
     pub(crate) slow_log: SlowLog,
     pub(crate) monitor: Monitor,
@@ -142,6 +144,7 @@ impl Server {
             admin_requests: create_hash_map(random.draw_u64()),
             verifications: BTreeMap::new(),
             exports: Exports::default(),
+            feeds: Feeds::default(),
             hot_keys: HotKeySampler::new(random.fork_stream()),
             forwarded_scans: ForwardedScans::new(random.fork_stream()),
             scan_cursors: ScanCursors::new(random.fork_stream()),
@@ -299,6 +302,7 @@ impl Server {
         match notification {
             Notification::Committed { partition, version } => {
                 self.store.commit_version(partition, version);
+                self.feeds.record_commit(partition);
                 self.release_committed_replies(host, partition, version);
             }
             Notification::Persisted { partition, version } => {
@@ -311,6 +315,7 @@ impl Server {
                     self.first_promoted_at = self.now;
                 }
                 self.promoted_partitions.insert(partition);
+                self.feeds.announce_role(partition, Some(self.get_primary_epoch(partition)));
                 self.lost_watches.handle_promotion(partition, self.now);
                 self.monitor.reconfigurations.record_promotion(partition, self.now);
                 self.waiting.wake_partition(partition);
@@ -335,18 +340,7 @@ impl Server {
                 self.store.demote_partition(partition);
                 self.waiting.wake_partition(partition);
             }
-            Notification::Demoted(partition) => {
-                self.departures.partitions.insert(partition);
-                self.forwarding.demotion_count += 1;
-                self.store.demote_partition(partition);
-                self.promoted_partitions.remove(&partition);
-                self.lost_watches.handle_demotion(partition);
-                self.orphan_uncommitted_replies(host, partition);
-                self.waiting.wake_whole_queue(Wait::LongQueue(partition));
-                self.waiting.wake_whole_queue(Wait::Clocks);
-                self.wake_blocked_partition(partition);
-                self.waiting.wake_partition(partition);
-            }
+            Notification::Demoted(partition) => self.handle_demotion(host, partition),
             Notification::RouteChanged(partition) => {
                 self.waiting.wake_partition(partition);
                 self.delete_expired_keys(partition);
@@ -354,6 +348,7 @@ impl Server {
             Notification::MapChanged(change) => {
                 let partitions = &change.partitions;
                 self.monitor.reconfigurations.record_map(&self.replicator, partitions, self.now);
+                self.update_consumers(host, change.has_store_changes);
                 partitions.iter().for_each(|&partition| self.waiting.wake_partition(partition));
                 self.publish_routes(&change);
                 if !partitions.is_empty() {
@@ -367,6 +362,20 @@ impl Server {
                 self.finish_verification(host, partition, verification);
             }
         }
+    }
+
+    fn handle_demotion(&mut self, host: &mut dyn Host, partition: PartitionId) {
+        self.departures.partitions.insert(partition);
+        self.forwarding.demotion_count += 1;
+        self.store.demote_partition(partition);
+        self.promoted_partitions.remove(&partition);
+        self.feeds.announce_role(partition, None);
+        self.lost_watches.handle_demotion(partition);
+        self.orphan_uncommitted_replies(host, partition);
+        self.waiting.wake_whole_queue(Wait::LongQueue(partition));
+        self.waiting.wake_whole_queue(Wait::Clocks);
+        self.wake_blocked_partition(partition);
+        self.waiting.wake_partition(partition);
     }
 
     fn handle_store_event(&mut self, host: &mut dyn Host, event: StoreEvent) {
@@ -398,9 +407,14 @@ impl Server {
     fn handle_job(&mut self, host: &mut dyn Host, output: JobOutput) {
         let foreign_output = self.replicator.handle_job(host, output);
         let foreign_output = foreign_output.and_then(|output| self.store.handle_job(host, output));
-        if let Some(output) = foreign_output {
-            let completion = output.downcast::<ExportCompletion>().expect("every job output has an owner");
-            self.handle_export_completion(host, *completion);
+        match foreign_output.map(|output| output.downcast::<FeedCompletion>()) {
+            Some(Ok(completion)) => self.handle_feed_completion(*completion),
+            Some(Err(output)) => {
+                let completion =
+                    output.downcast::<ExportCompletion>().expect("every job output has an owner");
+                self.handle_export_completion(host, *completion);
+            }
+            None => {}
         }
     }
 
@@ -573,6 +587,7 @@ impl Node for Server {
         // Prepares leave before client replies, because a write waits for the slowest of its backups.
         let replication_deadline = self.replicator.flush_output(host);
         let has_late_notifications = self.process_notifications(host);
+        let feed_deadline = self.advance_feeds(host);
         self.start_long_requests();
         let departure_deadline = self.announce_departures();
         let watch_deadline = self.update_lost_watches(host);
@@ -603,6 +618,7 @@ impl Node for Server {
             .min(store_deadline)
             .min(phase_deadline)
             .min(export_deadline)
+            .min(feed_deadline)
             .min(watch_deadline)
             .min(forwarding_deadline)
             .min(client_deadline);

@@ -48,6 +48,7 @@ mod table;
 #[cfg(test)]
 mod tests;
 mod view;
+mod write_reader;
 
 pub use api::{
     Call, KeyPage, KeyScan, Outcome, PayloadSource, StoreEvent, StoreSettings, StoreStatistics, Ticket,
@@ -61,3 +62,4 @@ pub use memory_engine::MemoryEngine;
 pub use payload::iter_entry_mutations;
 pub use salvage::{decode_version, remove_damaged_slots};
 pub use store::{PREFETCH_KEYS, Store, compute_untouched_time, iter_written_keys};
+pub use write_reader::WriteReader;

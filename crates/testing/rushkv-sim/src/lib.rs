@@ -19,6 +19,7 @@ pub mod cluster;
 mod data_loss;
 pub mod driver;
 pub mod faults;
+mod feed;
 pub mod fleet;
 pub mod fuzzing;
 mod oracles;

@@ -67,6 +67,9 @@ impl Simulation {
         if let Some(rollback) = plan.rollback.filter(|_| !plan.has_faults_during_init && !plan.has_upgrade) {
             self.run_rollback_phase(plan, rollback)?;
         }
+        if let Some(max_bytes) = plan.retained_log_bytes {
+            self.start_feed(max_bytes, Some(plan.seed))?;
+        }
         let end_time = self.world.now + plan.fault_phase_ms * MILLISECOND;
         self.clients.set_load_enabled(&mut self.world, true);
         self.injector.begin_fault_phase(&mut self.world, end_time);
@@ -110,6 +113,7 @@ impl Simulation {
         }
         self.wait_for_host_spread(&plan.topology)?;
         self.check_retention()?;
+        self.finish_feed()?;
         self.wait_for_agreed_time(plan)?;
         self.read_all_keys()?;
         self.check_client_history(plan)

@@ -42,6 +42,9 @@ pub struct Plan {
     /// Creates the cluster at feature version 0, and requires a finalization to succeed once it is healthy again.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub has_upgrade: bool,
+    /// Makes each partition retain this much of its log, and adds a consumer of the change feed.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub retained_log_bytes: Option<u64>,
     /// Before the fault phase, stops all members of this partition and recovers it with data loss.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub lost_partition: Option<PartitionId>,

@@ -8,6 +8,22 @@ use crate::driver::Padding;
 use crate::fleet::HardwareProfile;
 use crate::plan::{Benchmark, Load, PLAN_FORMAT_VERSION, Plan, Topology, Tuning};
 
+/// The clients whose history a fleet scenario checks, beside its open-loop load.
+const CHECKED_LOAD: Load = Load {
+    read_only_client_count: 0,
+    native_client_count: 2,
+    stock_client_count: 1,
+    sequential_client_count: 0,
+    library_pauses: None,
+    burst_interval_us: 10_000,
+    max_burst_size: 1,
+    max_pending_count: 8,
+    call_timeout_ms: 15_000,
+    expiry_margin_ms: None,
+    hash_key_count: 64,
+    max_value_bytes: 0,
+};
+
 /// A generator of plans.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
@@ -172,20 +188,7 @@ impl Scenario {
             },
             hardware,
             tuning: Tuning::default(),
-            load: Load {
-                read_only_client_count: 0,
-                native_client_count: 2,
-                stock_client_count: 1,
-                sequential_client_count: 0,
-                library_pauses: None,
-                burst_interval_us: 10_000,
-                max_burst_size: 1,
-                max_pending_count: 8,
-                call_timeout_ms: 15_000,
-                expiry_margin_ms: None,
-                hash_key_count: 64,
-                max_value_bytes: 0,
-            },
+            load: CHECKED_LOAD,
             benchmark: Some(Benchmark {
                 scenario: self,
                 size: options.size,
@@ -200,6 +203,7 @@ impl Scenario {
             has_faults_during_init: false,
             checks_only_safety: false,
             has_upgrade: false,
+            retained_log_bytes: None,
             lost_partition: None,
             rollback: None,
             fault_phase_ms: 0,

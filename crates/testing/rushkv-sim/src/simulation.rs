@@ -7,6 +7,7 @@ use crate::clients::{Clients, OpenLoopLoad, Operator};
 use crate::cluster::{Cluster, ClusterNode};
 use crate::driver::{Endpoint, MILLISECOND, SECOND, Step, Time, Turn, World};
 use crate::faults::{Injector, Scope};
+use crate::feed::FeedConsumer;
 use crate::oracles::Oracles;
 use crate::plan::{Benchmark, Plan};
 use crate::report::{Violation, ViolationKind};
@@ -52,6 +53,8 @@ pub struct Simulation {
     pub(crate) held_writes: Vec<HeldWrites>,
     /// The administrator's client.
     pub operator: Operator,
+    /// The consumer of the change feed.
+    pub feed: Option<FeedConsumer>,
     pub(crate) oracles: Oracles,
     version_oracle: Option<VersionOracle>,
     turn_pool: TurnPool,
@@ -90,6 +93,7 @@ impl Simulation {
             injector: Injector::new(plan, random.fork_stream()),
             operator: Operator::new(machine_count + client_count),
             open_loop: None,
+            feed: None,
             is_data_loss_permitted: false,
             held_writes: Vec::new(),
             oracles: Oracles::new(plan, machine_count),
@@ -137,6 +141,14 @@ impl Simulation {
             match step {
                 Step::Turn(machine) => self.run_turn(machine)?,
                 Step::DeferredTurnEnd => self.finish_deferred_turn()?,
+                Step::Stream(_, connection, event)
+                    if let Some(feed) = self.feed.as_mut().filter(|feed| feed.has_connection(connection)) =>
+                {
+                    feed.handle_stream(&mut self.world, &self.oracles, connection, event)?;
+                }
+                Step::ClientTimer(endpoint) if endpoint == self.operator.endpoint => {
+                    self.feed.iter_mut().for_each(|feed| feed.handle_timer(&mut self.world))
+                }
                 Step::Stream(endpoint, connection, event) if endpoint == self.operator.endpoint => {
                     self.operator.handle_stream(&mut self.world, connection, event)?;
                 }

@@ -6,6 +6,7 @@
 //! One plan in three has `sequences` of faults in a fixed order, in addition to the bursts or instead of them.
 
 mod probes;
+mod retention;
 mod sequences;
 mod upgrades;
 
@@ -95,6 +96,7 @@ pub fn draw_plan(seed: u64) -> Plan {
         checks_only_safety: false,
         has_faults_during_init: seed.is_multiple_of(8),
         has_upgrade: false,
+        retained_log_bytes: None,
         lost_partition: (seed % 16 == 1).then_some(PartitionId::FIRST),
         // The library client of an even seed checks counters that a rollback of the servers would reset.
         rollback: match seed % 32 {
@@ -136,6 +138,7 @@ pub fn draw_plan(seed: u64) -> Plan {
     (plan.faults, plan.outages) = (faults, outages);
     plan.load.library_pauses = seed.is_multiple_of(2).then_some(PausePositions::WithinRequests);
     upgrades::add_upgrade(&mut plan);
+    retention::add_retention(&mut plan);
     plan
 }
 

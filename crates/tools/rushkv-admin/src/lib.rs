@@ -6,6 +6,7 @@ extern crate rushkv_cli_support;
 mod explain;
 mod latency;
 mod operations;
+mod retention;
 mod status;
 pub mod status_page;
 mod upgrade;
@@ -114,6 +115,11 @@ enum AdminCommand {
         #[command(subcommand)]
         action: upgrade::UpgradeAction,
     },
+    /// Shows or sets how much of the log the cluster retains for `rushkv changes`.
+    Changes {
+        #[command(subcommand)]
+        action: Option<retention::ChangesAction>,
+    },
     /// Writes a backup of the running cluster, consistent per partition, to a new or empty directory.
     Backup(rushkv_backup::BackupOptions),
     /// Lists, exports or discards the replicas that servers keep because their partitions have continued without them.
@@ -162,6 +168,14 @@ async fn run_subcommand(client: &AdminClient, command: AdminCommand, is_json: bo
         AdminCommand::Explain(options) => return explain::explain_latency(client, &options, is_json).await,
         AdminCommand::Verify { partitions } => {
             return verify::verify_partitions(client, partitions, is_json).await;
+        }
+        AdminCommand::Changes { action } => {
+            return retention::run_changes(
+                client,
+                action.unwrap_or(retention::ChangesAction::Status),
+                is_json,
+            )
+            .await;
         }
         AdminCommand::Backup(options) => {
             return rushkv_backup::create_backup(client, &options, is_json).await;

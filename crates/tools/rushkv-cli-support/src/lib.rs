@@ -6,6 +6,7 @@ pub mod output;
 
 pub mod address;
 pub mod admin_client;
+pub mod duration;
 pub mod frontend;
 pub mod progress;
 pub mod reload;

@@ -3,6 +3,7 @@
 #[macro_use]
 extern crate rushkv_cli_support;
 
+mod changes;
 mod chaos;
 mod credentials;
 mod dev;
@@ -37,6 +38,8 @@ enum Command {
     Proxy(rushkv_proxy::ProxyOptions),
     /// Creates, inspects and changes a cluster.
     Admin(rushkv_admin::AdminArguments),
+    /// Prints the committed writes of a cluster as JSON lines.
+    Changes(changes::ChangesOptions),
     /// Copies the data of Redis or Valkey into an empty cluster, from RDB files or live.
     Import(rushkv_import::ImportOptions),
     /// Serves a read-only web page with the state of a cluster.
@@ -65,6 +68,7 @@ fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Manager(options) => node::manager::run_manager(&options),
         Command::Proxy(options) => rushkv_proxy::run_proxy(&options),
         Command::Admin(arguments) => rushkv_admin::run_admin(arguments),
+        Command::Changes(options) => changes::run_changes(&options),
         Command::Import(options) => rushkv_import::run_import(options),
         Command::StatusPage(options) => rushkv_admin::status_page::run_status_page(&options),
         Command::Bench(arguments) => rushkv_bench::run_bench(*arguments),

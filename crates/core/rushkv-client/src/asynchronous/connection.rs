@@ -84,6 +84,10 @@ impl Connection {
             })
     }
 
+    pub(super) fn into_stream(self) -> Box<dyn Stream> {
+        self.stream
+    }
+
     /// Returns the server's address.
     pub fn get_address(&self) -> &str {
         &self.address
@@ -133,7 +137,7 @@ impl Connection {
     }
 }
 
-fn decode_reply(bytes: &[u8]) -> io::Result<Reply<'static>> {
+pub(super) fn decode_reply(bytes: &[u8]) -> io::Result<Reply<'static>> {
     let (reply, _) = parse_reply(bytes).map_err(io::Error::other)?.ok_or(ErrorKind::InvalidData)?;
     Ok(reply.into_owned())
 }

@@ -6,6 +6,7 @@ mod config;
 mod connection;
 mod discovery;
 mod driver;
+mod feed;
 mod race;
 mod waiting;
 
@@ -14,5 +15,6 @@ pub use commands::{Error, Response, Transaction};
 pub use config::{ClientConfig, ClientOptions, ReadOptions, get_server_name};
 pub use connection::{Connection, ConnectionPool};
 pub use driver::draw_client_seed;
+pub use feed::ChangeFeed;
 pub use race::race_attempts;
 pub use rushkv_resp::Reply;

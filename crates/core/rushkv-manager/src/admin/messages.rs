@@ -6,6 +6,7 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 
+use rushkv_types::retention::{LogRetention, RetentionPolicy};
 use rushkv_types::superseded::SupersessionReason;
 use rushkv_types::{Address, Epoch, FeatureVersion, PartitionId, Slot, Version, WallTime};
 use serde::{Deserialize, Serialize};
@@ -70,6 +71,11 @@ pub enum AdminRequest {
     /// Raises the feature version to the latest one, which ends the possibility of a rollback. Repeat it until the reply is
     /// [`AdminReply::Done`].
     FinalizeUpgrade,
+    /// Sets the bounds of the log that each replica retains for the change feed.
+    SetLogRetention {
+        /// Without it, the replicas retain nothing.
+        retention: Option<LogRetention>,
+    },
 }
 
 /// What an operator states for a rebuild of the managers' state. Release 0.3.0 sends further fields, which are ignored.
@@ -167,6 +173,9 @@ pub struct ClusterStatus {
     /// The superseded replicas that servers have reported to this leader.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub superseded: Vec<SupersededStatus>,
+    /// What the cluster keeps of its log.
+    #[serde(default)]
+    pub retention: RetentionPolicy,
     /// The latest reconfigurations, oldest first.
     pub events: Vec<ClusterEvent>,
 }

@@ -7,6 +7,7 @@ mod managers;
 mod messages;
 mod progress;
 mod requests;
+mod retention;
 mod space;
 mod status;
 mod superseded;

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use rushkv_placement::{Move, Plan};
+use rushkv_types::retention::RetentionPolicy;
 use rushkv_types::{Address, EntryId, PartitionId, REPLICA_COUNT, StoreId, StoreState};
 
 use super::health::add_health;
@@ -81,6 +82,7 @@ pub fn build_status(
         servers: describe_servers(view, &partitions),
         partitions,
         superseded,
+        retention: RetentionPolicy::read_from(&view.state.map).unwrap_or_default(),
         events: state.events.iter_events().cloned().collect(),
         ..ClusterStatus::default()
     };

@@ -24,6 +24,7 @@ use rushkv_placement::{GroupAssignment, Move};
 use rushkv_types::change_log::ChangeLog;
 use rushkv_types::control::Proposal;
 use rushkv_types::extension::Extensions;
+use rushkv_types::retention::RetentionPolicy;
 use rushkv_types::{
     Address, ClusterId, ClusterMap, EntryId, Epoch, FeatureVersion, Member, PartitionId, StoreId, StoreInfo,
     StoreState, WallTime,
@@ -96,6 +97,7 @@ pub enum AdminAction {
     ForceRecoveries(Vec<ForcedRecovery>),
     /// Starts a finalization.
     PrepareVersion(FeatureVersion),
+    SetRetention(RetentionPolicy),
 }
 
 /// The body of a Raft entry.
@@ -335,6 +337,12 @@ impl ClusterState {
             AdminAction::SetBalancePaused(is_paused) => {
                 self.is_balance_paused = is_paused;
                 format!("the balancer is {}", if is_paused { "paused" } else { "running" })
+            }
+            AdminAction::SetRetention(policy) => {
+                self.map.extensions.set(&policy);
+                self.map.revision += 1;
+                effects.involved_stores.extend(self.map.iter_current_stores());
+                format!("the change feed is {}", if policy.log.is_some() { "on" } else { "off" })
             }
             AdminAction::SetInitialSize { partition_count, server_count } => {
                 self.initial_size = InitialSize { partition_count, server_count, ..self.initial_size };

@@ -49,6 +49,10 @@ impl ReplicaState {
             replica: self.id,
             recovery_epoch: self.recovery_epoch,
             applied: self.log.get_id(version).expect("unapplied entries are in the log"),
+            previously_applied: self
+                .log
+                .get_id(self.applied_version)
+                .expect("the applied entry is in the log"),
             log_start: self.log_start,
             committed_entries: self.log.get_range(self.applied_version, version),
             tail: self.log.get_range(version, self.log.get_last().version),
@@ -80,7 +84,7 @@ impl Replicator {
             has_changes |= replica.state.is_dirty;
         });
         updates.sort_by_key(|update: &ReplicaUpdate| update.replica);
-        let context = &mut self.context;
+        let (retention, context) = (self.capture_retention(), &mut self.context);
         let state = &mut context.checkpoint;
         state.captured_bytes = std::mem::take(&mut state.logged_bytes);
         state.captured_at = context.clock.run_time;
@@ -100,6 +104,7 @@ impl Replicator {
             map: context.log.map.capture_update(&context.map),
             extensions: state.extensions.clone(),
             updates,
+            retention,
             superseded: std::mem::take(&mut state.superseded),
             retired: std::mem::take(&mut state.retired),
             tombstone_budget_bytes,

@@ -15,6 +15,7 @@ mod memory_use;
 mod proposal_relay;
 mod registration;
 mod requests;
+mod retained_log;
 mod superseded;
 mod survey;
 mod timers;
@@ -31,6 +32,8 @@ use smallvec::SmallVec;
 
 use self::link_check::LinkCheck;
 use self::log_markers::LogMarkers;
+pub use self::retained_log::LogProgress;
+use self::retained_log::TrimSchedule;
 use crate::clock::RunTime;
 use crate::cluster::map_relay::MapRelay;
 use crate::cluster::promise::Promise;
@@ -64,6 +67,7 @@ pub struct Replicator {
     pub(crate) promise: Promise,
     log_markers: LogMarkers,
     link_check: LinkCheck,
+    trim_schedule: TrimSchedule,
     pub(crate) ticked_at: Instant,
 
     pub(crate) next_tick_at: Instant,
@@ -115,6 +119,7 @@ impl Replicator {
             promise: Promise::read_from(storage.disk)?,
             log_markers,
             link_check: LinkCheck::default(),
+            trim_schedule: TrimSchedule::default(),
             apply_payloads,
             ticked_at: Instant::ZERO,
 

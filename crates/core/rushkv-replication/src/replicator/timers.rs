@@ -114,6 +114,7 @@ impl Replicator {
     fn run_housekeeping(&mut self) {
         self.trim_entries();
         self.limit_replay();
+        self.trim_retained_logs();
         self.replicas.visit_all(|replica| replica.state.close_idle_cache(&mut self.context));
         self.watch_all_replicas();
         let context = &mut self.context;

@@ -2,7 +2,7 @@
 
 use crate::clock::RunTime;
 use rushkv_types::storage::{Engine, StorageResult};
-use rushkv_types::storage::{REPLICA_PREFIX_BYTES, Scan, SnapshotId, get_replica_range};
+use rushkv_types::storage::{REPLICA_PREFIX_BYTES, Scan, SnapshotId, get_replica_data_range};
 use rushkv_types::{ReplicaId, StoreId, Version};
 use xxhash_rust::xxh3::Xxh3Default;
 
@@ -59,7 +59,7 @@ pub(crate) fn compute_digest(
     replica: ReplicaId,
     snapshot: SnapshotId,
 ) -> StorageResult<u64> {
-    let range = get_replica_range(replica);
+    let range = get_replica_data_range(replica);
     let scan = Scan { start: &range.start, end: &range.end, is_reverse: false, snapshot: Some(snapshot) };
     let mut hasher = Xxh3Default::new();
     engine.scan_range(scan, &mut |key, value| {

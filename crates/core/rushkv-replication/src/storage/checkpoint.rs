@@ -6,6 +6,7 @@ use crate::storage::catalog::{
     LogStart, ReplicaRecord, STORE_KEY, StoreRecord, build_replica_key, encode_record,
 };
 use crate::storage::catalog_copy::{MAX_COPY_BYTES, remove_catalog_copy, write_catalog_copy};
+use crate::storage::retained_log::RetentionUpdate;
 use crate::storage::stored_map::MapUpdate;
 use crate::storage::superseded::SupersededUpdate;
 use rushkv_types::extension::Extensions;
@@ -20,6 +21,8 @@ pub(crate) struct ReplicaUpdate {
     pub replica: ReplicaId,
     pub recovery_epoch: Epoch,
     pub applied: EntryId,
+    /// The entry before `committed_entries`.
+    pub previously_applied: EntryId,
     pub log_start: Option<LogStart>,
     pub committed_entries: EntryRange,
     pub tail: EntryRange,
@@ -60,6 +63,8 @@ pub(crate) struct Checkpoint {
     pub map: MapUpdate,
     /// Sorted by replica id.
     pub updates: Vec<ReplicaUpdate>,
+    /// Absent if the cluster has never retained its log.
+    pub retention: Option<RetentionUpdate>,
     pub superseded: Vec<SupersededUpdate>,
     pub retired: Vec<ReplicaId>,
     /// See [`PartWriter::tombstone_budget_bytes`]. It is 0 on a full disk.
@@ -107,7 +112,11 @@ impl Checkpoint {
                     ReplicaChange::Update(update) => {
                         payloads.clear();
                         payloads.extend(update.committed_entries.iter_entries().map(|(_, payload)| payload));
-                        apply_payloads(engine, *replica, &payloads, writer)
+                        apply_payloads(engine, *replica, &payloads, writer)?;
+                        let entries = (update.previously_applied, &update.committed_entries);
+                        (self.retention.iter().filter(|_| update.log_start.is_none())).try_for_each(
+                            |retention| retention.write_entries(engine, *replica, entries, writer),
+                        )
                     }
                     ReplicaChange::Supersession(update) => {
                         update.write_entries(engine, apply_payloads, writer)

@@ -7,6 +7,7 @@ pub(crate) mod checkpoint_schedule;
 pub(crate) mod entries;
 pub(crate) mod quarantine;
 pub(crate) mod recovery;
+pub(crate) mod retained_log;
 pub(crate) mod salvage;
 pub(crate) mod shared_log;
 pub(crate) mod stored_map;

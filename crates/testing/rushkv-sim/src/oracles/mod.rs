@@ -243,6 +243,21 @@ impl Oracles {
         Ok(())
     }
 
+    /// Returns the entries that `partition` has committed since its latest recovery with data loss, and before it.
+    pub(crate) fn get_reference_entries(&self, partition: PartitionId) -> &[CommittedEntry] {
+        &self.partitions[partition].reference.entries
+    }
+
+    /// Returns the payloads of [`Self::get_reference_entries`].
+    pub(crate) fn get_reference_payloads(&self, partition: PartitionId) -> &[Vec<u8>] {
+        self.partitions[partition].reference.payloads.as_deref().expect("no fleet scenario reads its log")
+    }
+
+    /// Returns the epoch of the latest recovery with data loss of `partition`.
+    pub(crate) fn get_recovery_epoch(&self, partition: PartitionId) -> Epoch {
+        self.partitions[partition].recovery_epoch
+    }
+
     /// Checks that managers agree on each revision, and that every new member holds all committed entries.
     fn check_manager(
         &mut self,

@@ -5,7 +5,8 @@
 
 use rushkv_store::{MemoryEngine, apply_payloads};
 use rushkv_types::storage::{
-    Engine, REPLICA_PREFIX_BYTES, Scan, StorageResult, WriteBatch, get_replica_range, is_continued_payload,
+    Engine, REPLICA_PREFIX_BYTES, Scan, StorageResult, WriteBatch, get_replica_data_range,
+    is_continued_payload,
 };
 use rushkv_types::{EntryId, ReplicaId, Version};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
@@ -43,7 +44,7 @@ pub(super) struct ReferenceLog {
     /// The last entries, while they are incomplete parts of a write.
     fragments: Vec<Vec<u8>>,
     /// The payload of each entry, if the log can be truncated.
-    payloads: Option<Vec<Vec<u8>>>,
+    pub payloads: Option<Vec<Vec<u8>>>,
 }
 
 fn hash_pair(key: &[u8], value: &[u8]) -> u64 {
@@ -60,7 +61,7 @@ fn compute_digest(engine: &dyn Engine, start: &[u8], end: &[u8]) -> StorageResul
 }
 
 fn compute_replica_digest(engine: &dyn Engine, replica: ReplicaId) -> StorageResult<u64> {
-    let range = get_replica_range(replica);
+    let range = get_replica_data_range(replica);
     compute_digest(engine, &range.start, &range.end)
 }
 

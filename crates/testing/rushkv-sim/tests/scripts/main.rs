@@ -13,6 +13,7 @@ mod cluster_scans;
 mod cluster_status;
 mod disks;
 mod engine_stalls;
+mod feed;
 mod fences;
 mod flow_control;
 mod forwarding;

@@ -42,6 +42,7 @@ fn find_handler(name: &str) -> Option<Handler> {
         "rkv.native" => client::run_native_handshake,
         "rkv.admin" => cluster::run_admin,
         "rkv.verify" => cluster::run_verify,
+        "rkv.changes" => crate::retention::feed::run_changes,
         "rkv.export" => exports::run_export,
         "rkv.partition" => cluster::run_partition_command,
         "script" => crate::frontend::scripts::run_script,

@@ -1,0 +1,148 @@
+//! The access of the change feed and of the archive to the committed entries of a primary.
+
+use rushkv_types::retention::{LogCursor, LogGap, LogRetention, RetentionPolicy};
+use rushkv_types::storage::SpaceLevel;
+use rushkv_types::{Duration, EntryId, PartitionId};
+
+use super::Replicator;
+use crate::clock::RunTime;
+use crate::protocol::state::ReplicaState;
+use crate::storage::retained_log::{RetainedLog, RetentionUpdate, TRIM_DIVISOR};
+
+/// A disk that is low on space keeps this fraction of [`LogRetention::max_bytes`].
+const LOW_SPACE_DIVISOR: u64 = 8;
+
+/// When the retained logs of idle replicas were last trimmed, and to which bounds.
+#[derive(Default)]
+pub(super) struct TrimSchedule(Option<(RunTime, Option<LogRetention>)>);
+
+/// The state of a cursor in the log of a primary.
+pub enum LogProgress {
+    /// No write after it has committed here.
+    UpToDate,
+    /// The entries after it are in memory, and have this many bytes.
+    Recent(u64),
+    /// [`Replicator::open_retained_log`] must read the entries after it from the engine.
+    Stored,
+    /// It is from a later primary.
+    Ahead,
+    /// It is from another history.
+    Diverged,
+}
+
+impl Replicator {
+    /// Returns the policy of the latest map that this store knows, unless the cluster has never had one.
+    pub fn get_retention_policy(&self) -> Option<RetentionPolicy> {
+        RetentionPolicy::read_from(self.context.log.map.select_latest(&self.context.map))
+    }
+
+    pub(super) fn capture_retention(&self) -> Option<RetentionUpdate> {
+        let (context, bounds) = (&self.context, self.get_retention_policy()?.log);
+        let bounds = match context.checkpoint.disk_space.level {
+            SpaceLevel::Ample => bounds,
+            SpaceLevel::Low => bounds
+                .map(|bounds| LogRetention { max_bytes: bounds.max_bytes / LOW_SPACE_DIVISOR, ..bounds }),
+            SpaceLevel::Full => None,
+        };
+        let now = self.is_registered().then(|| self.get_wall_time(context.clock.now));
+        Some(RetentionUpdate { bounds, now })
+    }
+
+    /// Includes the idle replicas in a checkpoint if the bounds have changed, or if a part of their logs may have expired.
+    pub(super) fn trim_retained_logs(&mut self) {
+        let Some(RetentionUpdate { bounds, .. }) = self.capture_retention() else { return };
+        let now = self.context.get_run_time();
+        let interval = bounds.map(|bounds| Duration::from_millis(bounds.duration_ms / TRIM_DIVISOR));
+        let is_due = |(trimmed_at, old_bounds): (RunTime, _)| {
+            old_bounds != bounds || interval.is_some_and(|interval| now - trimmed_at >= interval)
+        };
+        if self.trim_schedule.0.is_none_or(is_due) {
+            self.trim_schedule.0 = Some((now, bounds));
+            self.replicas.visit_all(|replica| replica.state.is_dirty = true);
+            self.context.checkpoint.is_requested = true;
+        }
+    }
+
+    fn get_promoted_state(&self, partition: PartitionId) -> &ReplicaState {
+        &self.replicas.get(partition).expect("a promoted partition has a replica").state
+    }
+
+    /// Returns the cursor after the last committed write of a promoted partition.
+    pub fn get_commit_cursor(&self, partition: PartitionId) -> LogCursor {
+        let state = self.get_promoted_state(partition);
+        let entry =
+            state.log.get_id(state.find_last_complete_version()).expect("the applied entry is in the log");
+        LogCursor { recovery_epoch: state.recovery_epoch, entry }
+    }
+
+    /// Returns the cursor after the entries that the engine holds of a promoted partition.
+    pub fn get_applied_cursor(&self, partition: PartitionId) -> LogCursor {
+        let state = self.get_promoted_state(partition);
+        let entry = state.log.get_id(state.applied_version).expect("the applied entry is in the log");
+        LogCursor { recovery_epoch: state.recovery_epoch, entry }
+    }
+
+    /// Compares `cursor` with the log of a promoted partition.
+    pub fn locate_cursor(&self, partition: PartitionId, cursor: LogCursor) -> LogProgress {
+        let (state, LogCursor { recovery_epoch, entry }) = (self.get_promoted_state(partition), cursor);
+        if recovery_epoch > state.recovery_epoch
+            || entry.version > state.commit_version && entry.epoch > state.log.get_last().epoch
+        {
+            return LogProgress::Ahead;
+        }
+        // A salvage removes keys without an entry, so any recovery with data loss ends all cursors.
+        if recovery_epoch < state.recovery_epoch {
+            return LogProgress::Diverged;
+        }
+        match state.log.get_id(entry.version) {
+            None if entry.version < state.log.get_base().version => LogProgress::Stored,
+            Some(own_entry) if own_entry == entry => match state.find_last_complete_version() {
+                version if version <= entry.version => LogProgress::UpToDate,
+                version => LogProgress::Recent(
+                    state.log.get_bytes_through(version) - state.log.get_bytes_through(entry.version),
+                ),
+            },
+            _ => LogProgress::Diverged,
+        }
+    }
+
+    /// Iterates over the entries of the committed writes after a cursor that is [`LogProgress::Recent`].
+    pub fn iter_recent_entries(
+        &self,
+        partition: PartitionId,
+        cursor: LogCursor,
+    ) -> impl Iterator<Item = (EntryId, &[u8])> {
+        let state = self.get_promoted_state(partition);
+        (cursor.entry.version + 1).iter_through(state.find_last_complete_version()).map(|version| {
+            let (epoch, payload) = state.log.get_entry(version).expect("the entry is in memory");
+            (EntryId { epoch, version }, payload)
+        })
+    }
+
+    /// Returns the committed writes of a promoted partition after `cursor`, or all that are retained. It returns `None`
+    /// if `cursor` is [`LogProgress::Ahead`].
+    pub fn open_retained_log(
+        &self,
+        partition: PartitionId,
+        cursor: Option<LogCursor>,
+    ) -> Option<Result<RetainedLog, LogGap>> {
+        let state = self.get_promoted_state(partition);
+        let base = match cursor.map(|cursor| (cursor.entry, self.locate_cursor(partition, cursor))) {
+            Some((_, LogProgress::Ahead)) => return None,
+            Some((_, LogProgress::Diverged)) => return Some(Err(LogGap::Diverged)),
+            Some((entry, LogProgress::UpToDate | LogProgress::Recent(_))) => entry,
+            Some((_, LogProgress::Stored)) => state.log.get_base(),
+            // The base of the log in memory may be inside a write.
+            None => self.get_applied_cursor(partition).entry,
+        };
+        Some(Ok(RetainedLog {
+            replica: state.id,
+            recovery_epoch: state.recovery_epoch,
+            start: cursor.map(|cursor| cursor.entry),
+            base,
+            recent_entries: state
+                .log
+                .get_range(base.version, state.find_last_complete_version().max(base.version)),
+        }))
+    }
+}

@@ -1,0 +1,267 @@
+//! The committed entries that a replica keeps in the engine after it has applied them.
+//!
+//! ```text
+//! index  replica 0xfe               -> marks
+//! block  replica 0xfe last version  -> the preceding entry, and the epoch and payload of each entry
+//! ```
+//!
+//! A checkpoint writes them together with the data, so every full member has them, and so does every copy. Members divide
+//! and trim them differently. See `journal/change-feed.md`.
+
+use rushkv_types::frame::{append_value, take_value};
+use rushkv_types::retention::{LogCursor, LogGap, LogRetention};
+use rushkv_types::storage::{
+    Engine, PartWriter, Scan, StorageError, StorageResult, get_replica_data_range, get_replica_range,
+};
+use rushkv_types::{EntryId, Epoch, ReplicaId, Version, WallTime};
+use serde::{Deserialize, Serialize};
+use serde_bytes::Bytes;
+
+use super::entries::EntryRange;
+
+const BLOCK_BYTES: usize = 64 << 10;
+/// A trim deletes about this fraction of the bounds, because each range deletion burdens the engine.
+pub(crate) const TRIM_DIVISOR: u64 = 8;
+
+/// The end of the entries of a checkpoint, which is also the end of a write and of a block.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct Mark {
+    entry: EntryId,
+    /// When the entry was stored. It is absent until the server knows the time.
+    time: Option<WallTime>,
+    /// The size of the payloads since an arbitrary entry.
+    total_bytes: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Block<'a> {
+    previous: EntryId,
+    #[serde(borrow)]
+    entries: Vec<(Epoch, &'a Bytes)>,
+}
+
+fn build_index_key(replica: ReplicaId) -> Vec<u8> {
+    get_replica_data_range(replica).end
+}
+
+fn build_block_key(replica: ReplicaId, last_version: Version) -> Vec<u8> {
+    [&build_index_key(replica)[..], &last_version.0.to_be_bytes()].concat()
+}
+
+fn decode_value<'a, T: Deserialize<'a>>(mut value: &'a [u8]) -> StorageResult<T> {
+    take_value(&mut value).map_err(|error| StorageError::Corrupt(format!("retained log: {error}")))
+}
+
+/// Returns the marks of `replica`. The blocks have the entries between the first and the last.
+fn read_marks(engine: &dyn Engine, replica: ReplicaId) -> StorageResult<Vec<Mark>> {
+    engine.get_value(&build_index_key(replica))?.map_or(Ok(Vec::new()), |value| decode_value(&value))
+}
+
+/// How one checkpoint changes the retained logs.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct RetentionUpdate {
+    /// Without it, the checkpoint deletes them.
+    pub bounds: Option<LogRetention>,
+    pub now: Option<WallTime>,
+}
+
+impl RetentionUpdate {
+    /// Appends `entries`, which follow `previous`, to the retained log of `replica`, and trims it.
+    pub fn write_entries(
+        &self,
+        engine: &dyn Engine,
+        replica: ReplicaId,
+        (previous, entries): (EntryId, &EntryRange),
+        writer: &mut PartWriter<'_>,
+    ) -> StorageResult<()> {
+        let old_marks = read_marks(engine, replica)?;
+        let Some(bounds) = self.bounds else {
+            if !old_marks.is_empty() {
+                writer.delete_range(build_index_key(replica)..get_replica_range(replica).end);
+            }
+            return Ok(());
+        };
+        let marks = self.advance_marks(old_marks.clone(), bounds, previous, entries);
+        if marks == old_marks {
+            return Ok(());
+        }
+        let first_version = marks[0].entry.version;
+        if old_marks.first().is_some_and(|mark| mark.entry.version < first_version) {
+            writer.delete_range(
+                build_block_key(replica, Version::NONE)..build_block_key(replica, first_version + 1),
+            );
+        }
+        let mut value = Vec::new();
+        append_value(&mut value, &marks);
+        writer.push_operation(&[&build_index_key(replica)], Some(&value))?;
+        let (mut block, mut byte_count) = (Block { previous, entries: Vec::new() }, 0);
+        for (entry, payload) in entries.iter_entries().filter(|(entry, _)| entry.version > first_version) {
+            block.entries.push((entry.epoch, Bytes::new(payload)));
+            byte_count += payload.len() + 1;
+            if byte_count >= BLOCK_BYTES || entry.version == entries.get_last_version() {
+                value.clear();
+                append_value(&mut value, &block);
+                writer.push_operation(&[&build_block_key(replica, entry.version)], Some(&value))?;
+                block.entries.clear();
+                (block.previous, byte_count) = (entry, 0);
+            }
+        }
+        Ok(())
+    }
+
+    fn advance_marks(
+        &self,
+        mut marks: Vec<Mark>,
+        bounds: LogRetention,
+        previous: EntryId,
+        entries: &EntryRange,
+    ) -> Vec<Mark> {
+        // An earlier checkpoint has applied entries without retaining them.
+        if marks.last().is_none_or(|mark| mark.entry != previous) {
+            marks = vec![Mark { entry: previous, time: self.now, total_bytes: 0 }];
+        }
+        marks.iter_mut().for_each(|mark| mark.time = mark.time.or(self.now));
+        let mut end = marks[marks.len() - 1];
+        let exceeds_fraction = |start: &Mark, end: &Mark| {
+            end.total_bytes - start.total_bytes >= bounds.max_bytes / TRIM_DIVISOR
+                || end
+                    .time
+                    .zip(start.time)
+                    .is_none_or(|(end, start)| end.saturating_sub(start) >= bounds.duration_ms / TRIM_DIVISOR)
+        };
+        for (entry, payload) in entries.iter_entries() {
+            end = Mark { entry, time: self.now, total_bytes: end.total_bytes + payload.len() as u64 };
+        }
+        if end.entry != previous {
+            if matches!(&marks[..], [.., start, _] if !exceeds_fraction(start, &end)) {
+                marks.pop();
+            }
+            marks.push(end);
+        }
+        let is_expired = |mark: &Mark| {
+            self.now.zip(mark.time).is_some_and(|(now, time)| now.saturating_sub(time) > bounds.duration_ms)
+        };
+        while let [start, next, ..] = &marks[..]
+            && (is_expired(next) || end.total_bytes - start.total_bytes > bounds.max_bytes)
+        {
+            marks.remove(0);
+        }
+        marks
+    }
+}
+
+/// The committed entries of a replica up to the end of a write, for a job that reads them.
+#[derive(Clone, Debug)]
+pub struct RetainedLog {
+    pub(crate) replica: ReplicaId,
+    pub(crate) recovery_epoch: Epoch,
+    /// The entry after which it is read, or `None` for the earliest that is retained.
+    pub(crate) start: Option<EntryId>,
+    /// The engine has the entries up to this one, and `recent_entries` follow it.
+    pub(crate) base: EntryId,
+    pub(crate) recent_entries: EntryRange,
+}
+
+impl RetainedLog {
+    /// Returns the replica whose engine keys hold the earlier entries.
+    pub fn get_replica(&self) -> ReplicaId {
+        self.replica
+    }
+
+    /// Returns the version of the last entry.
+    pub fn get_last_version(&self) -> Version {
+        self.recent_entries.get_last_version()
+    }
+
+    /// Calls `visit` with each entry after the start until it returns false, and returns the start. The caller must check
+    /// afterwards that the replica has not been replaced, and must discard the entries after a gap.
+    pub fn visit_entries(
+        &self,
+        engine: &dyn Engine,
+        visit: &mut dyn FnMut(EntryId, &[u8]) -> bool,
+    ) -> StorageResult<Result<LogCursor, LogGap>> {
+        let start = match self.start {
+            Some(start) => start,
+            None => read_marks(engine, self.replica)?
+                .first()
+                .map(|mark| mark.entry)
+                .filter(|entry| entry.version < self.base.version)
+                .unwrap_or(self.base),
+        };
+        let (mut last_version, mut is_stopped, mut result) = (start.version, false, Ok(Ok(true)));
+        if start.version < self.base.version {
+            let (key, end) =
+                (build_block_key(self.replica, start.version + 1), get_replica_range(self.replica).end);
+            let mut visit_block = |value: &[u8]| {
+                let Block { mut previous, entries } = decode_value(value)?;
+                if previous.version > last_version {
+                    return Ok(Err(LogGap::Trimmed));
+                }
+                for (epoch, payload) in entries {
+                    if previous.version == start.version && previous != start {
+                        return Ok(Err(LogGap::Diverged));
+                    }
+                    previous = EntryId { epoch, version: previous.version + 1 };
+                    if !is_stopped && previous.version > last_version && previous.version <= self.base.version
+                    {
+                        (last_version, is_stopped) = (previous.version, !visit(previous, payload));
+                    }
+                }
+                Ok(Ok(!is_stopped && last_version < self.base.version))
+            };
+            let snapshot = engine.open_snapshot();
+            let scan = Scan { start: &key, end: &end, is_reverse: false, snapshot: Some(snapshot) };
+            let scan_result = engine.scan_range(scan, &mut |_, value| {
+                result = visit_block(value);
+                result == Ok(Ok(true))
+            });
+            engine.close_snapshot(snapshot);
+            scan_result?;
+        }
+        if let Err(gap) = result? {
+            return Ok(Err(gap));
+        }
+        if !is_stopped {
+            if last_version < self.base.version {
+                return Ok(Err(LogGap::Trimmed));
+            }
+            self.recent_entries.iter_entries().all(|(entry, payload)| visit(entry, payload));
+        }
+        Ok(Ok(LogCursor { recovery_epoch: self.recovery_epoch, entry: start }))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::storage::entries::EntryLog;
+
+    /// Returns the versions of the marks after one checkpoint per second, each with one entry of 100 bytes.
+    fn list_mark_versions(bounds: LogRetention, checkpoint_count: u64) -> Vec<u64> {
+        let (mut log, mut marks) = (EntryLog::default(), Vec::new());
+        for second in 0..checkpoint_count {
+            let (previous, entry) = (log.get_last(), log.push_entry(Epoch::FIRST, &[0; 100]));
+            let update = RetentionUpdate { bounds: Some(bounds), now: Some(second * 1_000) };
+            marks = update.advance_marks(
+                marks,
+                bounds,
+                previous,
+                &log.get_range(previous.version, entry.version),
+            );
+        }
+        marks.iter().map(|mark| mark.entry.version.0).collect()
+    }
+
+    #[test]
+    fn log_keeps_its_duration_and_at_most_an_eighth_more() {
+        let versions = list_mark_versions(LogRetention { duration_ms: 80_000, max_bytes: u64::MAX }, 1_000);
+        assert!((909..=920).contains(&versions[0]) && versions.len() < 20, "{versions:?}");
+    }
+
+    #[test]
+    fn log_keeps_at_most_its_size_and_at_least_seven_eighths() {
+        let versions = list_mark_versions(LogRetention { duration_ms: u64::MAX, max_bytes: 8_000 }, 1_000);
+        assert!((920..=930).contains(&versions[0]) && versions.len() < 20, "{versions:?}");
+        assert_eq!(list_mark_versions(LogRetention { duration_ms: u64::MAX, max_bytes: 99 }, 10), [10]);
+    }
+}

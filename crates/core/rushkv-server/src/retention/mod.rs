@@ -1,0 +1,4 @@
+//! The readers of the retained log.
+
+pub(crate) mod feed;
+mod tuning;

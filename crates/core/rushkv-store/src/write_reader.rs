@@ -1,0 +1,55 @@
+//! Turns committed log entries into the writes that a consumer of the change feed may see.
+
+use rushkv_commands::{Keyspace, MutationBuffer};
+use rushkv_types::feed::FeedWrite;
+use rushkv_types::storage::{StorageResult, is_continued_payload};
+use rushkv_types::{EntryId, Version};
+
+use crate::fragments::FragmentJoiner;
+use crate::payload::Payload;
+
+/// Collects the writes in consecutive entries, of which the first starts a write.
+#[derive(Default)]
+pub struct WriteReader {
+    /// The writes that clear the partition or have a selected key, with only those keys.
+    pub writes: Vec<FeedWrite>,
+    /// The last entry that has ended or abandoned a write.
+    pub last_entry: Option<EntryId>,
+    /// The size of the entries so far.
+    pub byte_count: usize,
+    joiner: FragmentJoiner,
+    mutations: MutationBuffer,
+}
+
+impl WriteReader {
+    /// Takes the next entry. `is_selected` receives the names of user keys.
+    pub fn push_entry(
+        &mut self,
+        entry: EntryId,
+        bytes: &[u8],
+        is_selected: impl Fn(&[u8]) -> bool,
+    ) -> StorageResult<()> {
+        self.byte_count += bytes.len() + size_of::<Version>();
+        if !is_continued_payload(bytes) {
+            self.last_entry = Some(entry);
+        }
+        let Some(payload) = self.joiner.push_entry(bytes)? else { return Ok(()) };
+        let payload = Payload::decode_payload(&payload)?;
+        self.mutations.clear();
+        for mutation in payload.iter_mutations() {
+            let mutation = mutation?;
+            if mutation.key.keyspace == Keyspace::User && is_selected(mutation.key.name) {
+                self.mutations.push_change(mutation.key, mutation.change);
+            }
+        }
+        if payload.clears_partition || !self.mutations.is_empty() {
+            self.writes.push(FeedWrite {
+                version: entry.version,
+                time: payload.state.time,
+                clears_partition: payload.clears_partition,
+                mutations: self.mutations.as_bytes().to_vec().into(),
+            });
+        }
+        Ok(())
+    }
+}

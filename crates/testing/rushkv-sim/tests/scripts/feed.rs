@@ -1,0 +1,72 @@
+//! The change feed. Its oracle checks every event.
+
+use rushkv_manager::admin::AdminRequest;
+use rushkv_sim::driver::MILLISECOND;
+use rushkv_types::PartitionId;
+use rushkv_types::retention::LogGap;
+use rushkv_types::storage::{Scan, get_replica_data_range, get_replica_range};
+
+use crate::harness::{POWER_LOSS, Script, run_adjusted_script, run_script};
+
+fn list_gaps(script: &Script) -> &[(PartitionId, LogGap)] {
+    &script.simulation.feed.as_ref().expect("the feed has started").gaps
+}
+
+fn measure_retained_bytes(script: &Script) -> u64 {
+    let (machine, replica) = (script.get_primary(), script.get_replica(script.get_primary()).replica);
+    let engine = script.simulation.world.machines[machine].device.get_engine();
+    let (start, end) = (get_replica_data_range(replica).end, get_replica_range(replica).end);
+    let (scan, mut byte_count) = (Scan { start: &start, end: &end, is_reverse: false, snapshot: None }, 0);
+    let mut count_entry = |_: &[u8], value: &[u8]| {
+        byte_count += value.len() as u64;
+        true
+    };
+    engine.scan_range(scan, &mut count_entry).unwrap();
+    byte_count
+}
+
+#[test]
+fn feed_follows_a_failover_within_200_ms_of_the_first_write() {
+    run_script(|script| {
+        script.simulation.start_feed(u64::MAX, None).unwrap();
+        script.run_load(300);
+        script.inject_fault(&[script.get_primary()], POWER_LOSS, 2_000);
+        script.execute_command("SET key value");
+        let start_time = script.simulation.world.now;
+        script.simulation.wait_for_feed().unwrap();
+        assert!(script.simulation.world.now - start_time < 200 * MILLISECOND);
+        assert_eq!(list_gaps(script), []);
+    });
+}
+
+#[test]
+fn forced_recovery_is_a_gap() {
+    run_script(|script| {
+        script.simulation.start_feed(u64::MAX, None).unwrap();
+        script.accept_data_loss();
+        script.run_load(200);
+        script.simulation.wait_for_feed().unwrap();
+        assert_eq!(list_gaps(script), [(PartitionId(0), LogGap::Diverged)]);
+    });
+}
+
+#[test]
+fn retained_log_is_bounded_and_is_deleted_when_the_feed_is_off() {
+    run_adjusted_script(
+        |plan| plan.tuning.checkpoint_interval_ms = 100,
+        |script| {
+            assert_eq!(measure_retained_bytes(script), 0);
+            script.simulation.enable_retention(32 << 10).unwrap();
+            for _ in 0..12 {
+                script.execute_command(&format!("SET key {}", "v".repeat(4_000)));
+                script.wait_until(|script| {
+                    let status = script.get_replica(script.get_primary());
+                    status.applied_version == status.commit_version
+                });
+                assert!((4_000..33 << 10).contains(&measure_retained_bytes(script)));
+            }
+            script.execute_admin_request(&AdminRequest::SetLogRetention { retention: None });
+            script.wait_until(|script| measure_retained_bytes(script) == 0);
+        },
+    );
+}
