@@ -86,4 +86,4 @@ They were later checked too, because `WATCH`, some reads and an `EXEC` without w
 | It has no keys | The connection's first one asks all partitions; later ones ask those of the server | Refusing it always breaks the empty batches of ioredis. Refusing it with a watch breaks redis-py's `transaction()`. A second record in a partition per user costs each `WATCH` a commit at one hot spot |
 
 Separate marks for a session's read and write transactions were rejected: through the proxy, a pipeline with both would be refused at its read for ten minutes, since the write behind it never runs.
-The costs: read transactions are no longer hedged or spread, and a first transaction without keys needs every partition.
+The costs: read transactions are no longer hedged or spread, and a first transaction without keys needs every partition. With 2,048 partitions it took 8-20 ms (measured, twelve runs, direct and through the proxy).

@@ -330,3 +330,27 @@ impl WatchTable {
             compute_record_bytes(&entry.record);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn retry_of_a_refused_request_conflicts_again_but_a_new_transaction_does_not() {
+        let (mut table, partition) = (WatchTable::default(), PartitionId::FIRST);
+        let id = WatchRecordId { slot: 7, user: "user".into(), session_id: 1, watch_number: 1 };
+        table.insert_loaded_record(partition, id, WatchRecord::default());
+        let build_session = |age_ms| Session {
+            slots: vec![7],
+            user: "user".into(),
+            id: 2,
+            connected_at: Instant(1),
+            request_id: Some(Duration::from_millis(age_ms)),
+        };
+        let watches = table.get_partition(partition);
+        watches.record_transaction(build_session(10), true, Instant(2));
+        watches.record_transaction(build_session(11), false, Instant(3));
+        let count_conflicts = |age_ms| watches.iter_conflicts(&build_session(age_ms), 7, |_| true).count();
+        assert_eq!([10, 11, 12].map(count_conflicts), [1, 0, 0]);
+    }
+}
