@@ -193,7 +193,7 @@ impl Leader {
                 self.handle_heartbeat(host, consensus, sender, map_revision, heartbeat, now)
             }
             ManagerRequest::Register { info, boot_id, previous_incarnation, .. } => {
-                if self.permits_registration(consensus, sender.store, &info, now)
+                if self.permits_registration(consensus, (sender.store, map_revision), &info, now)
                     && state.is_registration_applicable(sender.store, boot_id, previous_incarnation)
                     && !self.client_addresses.refuse_duplicate(
                         state,
@@ -494,11 +494,11 @@ impl Leader {
         }
     }
 
-    /// A delayed request of a dead store must not replace the store that now runs at its address.
+    /// A delayed request of a dead store must not replace the store that now runs at its address. Its map lacks that store.
     fn permits_registration(
         &self,
         consensus: &Consensus,
-        store: StoreId,
+        (store, map_revision): (StoreId, u64),
         info: &StoreInfo,
         now: Instant,
     ) -> bool {
@@ -509,7 +509,10 @@ impl Leader {
                 .proposed_registrations
                 .get(&info.peer_address)
                 .is_none_or(|index| *index <= consensus.get_applied_index())
-            && !replaced_stores.any(|other| self.liveness.is_recently_active(other, HEARTBEAT_WINDOW, now))
+            && !replaced_stores.any(|other| {
+                consensus.get_state().get_store_revision(other) > map_revision
+                    || self.liveness.is_recently_active(other, HEARTBEAT_WINDOW, now)
+            })
     }
 
     fn handle_proposals(

@@ -84,6 +84,8 @@ pub struct Machine {
     pub random: Random,
     /// The longest duration of a turn so far.
     pub longest_turn: Time,
+    /// The total duration of all turns.
+    pub busy_time: Time,
     pub(super) disk_stalled_until: Time,
     pub(super) disk_queue: BandwidthQueue,
     pub(super) process: Option<Process>,
@@ -100,6 +102,7 @@ impl Machine {
             device: Device::default(),
             is_powered: true,
             longest_turn: 0,
+            busy_time: 0,
             disk_delay: (0, 0),
             completion_delay: None,
             engine_stall: None,

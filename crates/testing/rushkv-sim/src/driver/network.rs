@@ -79,6 +79,8 @@ pub struct Network {
     pub outlier_delay: Time,
     /// The bytes of the frames that each endpoint has sent, and that were sent to it.
     pub frame_bytes: Vec<(u64, u64)>,
+    /// The number of frames and of segments of client streams.
+    pub packet_count: u64,
 }
 
 impl Network {
@@ -97,6 +99,7 @@ impl Network {
             rules: Vec::new(),
             frame_filter: None,
             outlier_delay: 0,
+            packet_count: 0,
             frame_bytes: vec![(0, 0); endpoint_count],
         }
     }
@@ -104,6 +107,11 @@ impl Network {
     /// Makes all traffic pass the queues of its hosts. `host_indexes` has the host of each endpoint.
     pub fn limit_packets(&mut self, costs: PacketCosts, host_indexes: Vec<usize>) {
         self.packet_paths = Some(PacketPaths::new(costs, host_indexes, self.random.fork_stream()));
+    }
+
+    /// Returns the time for which the host of `endpoint` has processed packets, which is 0 unless they are limited.
+    pub fn get_busy_time(&self, endpoint: Endpoint) -> Time {
+        self.packet_paths.as_ref().map_or(0, |paths| paths.get_busy_time(endpoint))
     }
 
     /// Removes the rules that have ended by `now`.
@@ -126,6 +134,7 @@ impl Network {
         byte_count: usize,
         is_bulk: bool,
     ) -> Time {
+        self.packet_count += 1;
         let stall_end =
             self.wait_for_stall(source, departure_time).max(self.wait_for_stall(destination, departure_time));
         let packet_delay = self

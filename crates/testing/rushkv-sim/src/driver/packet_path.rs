@@ -28,6 +28,8 @@ struct Host {
     cost_percent: u64,
     /// The time at which the queue is empty.
     idle_time: Time,
+    /// The total duration of its work, without stalls.
+    busy_time: Time,
     next_stall_time: Time,
     /// For each destination host, the time at which the latest batch leaves the queue.
     batch_times: Vec<Time>,
@@ -45,7 +47,9 @@ impl Host {
             self.next_stall_time +=
                 duration + random.draw_between(1, 2 * costs.stall_interval_us * MICROSECOND);
         }
-        self.idle_time = self.idle_time.max(time) + cost_ns * self.cost_percent / 100;
+        let duration = cost_ns * self.cost_percent / 100;
+        self.idle_time = self.idle_time.max(time) + duration;
+        self.busy_time += duration;
         self.idle_time
     }
 }
@@ -65,11 +69,17 @@ impl PacketPaths {
         let create_host = |_| Host {
             cost_percent: random.draw_between(67, 133),
             idle_time: 0,
+            busy_time: 0,
             next_stall_time: 0,
             batch_times: vec![0; host_count],
         };
         let hosts = (0..host_count).map(create_host).collect();
         Self { costs, host_indexes, hosts, random }
+    }
+
+    /// Returns the time for which the host of `endpoint` has processed packets.
+    pub fn get_busy_time(&self, endpoint: Endpoint) -> Time {
+        self.hosts[self.host_indexes[endpoint]].busy_time
     }
 
     /// Queues a message at `time`, and returns its delay at both hosts.

@@ -136,6 +136,7 @@ impl World {
         self.deferred_turns.remove_turn(index);
         turn.cached_engine = None;
         machine.longest_turn = machine.longest_turn.max(turn.cursor - turn.start_time);
+        machine.busy_time += turn.cursor - turn.start_time;
         let process = machine.process.as_mut().expect("a process outlives its turn");
         std::mem::swap(&mut turn.inbox, &mut process.inbox);
         std::mem::swap(&mut turn.sockets, &mut process.sockets);

@@ -8,6 +8,7 @@
 
 mod balance;
 mod copies;
+mod costs;
 mod failures;
 mod profiles;
 mod report;

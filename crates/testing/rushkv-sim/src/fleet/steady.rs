@@ -22,11 +22,8 @@ impl Fleet<'_> {
 
     fn run_without_faults(&mut self, duration: Time) -> ScriptResult {
         self.start_load(duration)?;
-        let earlier_count = self.count_manager_reads();
-        let result = self.measure_for(duration)?;
+        let result = self.measure_costs(duration)?;
         let counters = self.take_counters();
-        let share = (self.count_manager_reads() - earlier_count) as f64 / result.summary.reads.count as f64;
-        self.require_at_most("reads_confirmed_by_manager_percent", 100.0 * share, 1.0);
         self.require_low_latency(&result);
         self.require_at_most("failover_count", counters.failovers as f64, 0.0);
         self.add_figure("eviction_count", counters.evictions as f64, None);
@@ -37,11 +34,6 @@ impl Fleet<'_> {
             None,
         );
         Ok(())
-    }
-
-    fn count_manager_reads(&self) -> u64 {
-        let names = ["replication_lease_replaced_by_manager", "server_backup_read_confirmed_by_manager"];
-        names.iter().filter_map(|name| self.simulation.world.probe_counts.get(name)).sum()
     }
 
     pub(super) fn run_overload(&mut self) -> ScriptResult {

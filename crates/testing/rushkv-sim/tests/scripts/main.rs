@@ -28,6 +28,7 @@ mod log_replicas;
 mod lost_watches;
 mod manager_outages;
 mod manager_rebuild;
+mod map_distribution;
 mod membership;
 mod networks;
 mod placement_groups;
