@@ -42,7 +42,7 @@ def build_large_status(mock_addresses: list[str]) -> dict[str, Any]:
     servers[299] |= {"host": MARKUP, "zone": MARKUP, "state": MARKUP}
     partitions: list[dict[str, Any]] = [
         {"id": index, "epoch": 1, "primary": addresses[index % 300], "backups": [], "is_serving": True}
-        | {"operation_rate": 415, "size_bytes": 1500 << 20, "full_copy_count": 3}
+        | {"operation_rate": 415, "backup_read_rate": 1000, "size_bytes": 1500 << 20, "full_copy_count": 3}
         for index in range(2048)
     ]
     for partition in partitions[37::100]:
@@ -160,9 +160,15 @@ class StatusPageTest(unittest.TestCase):
             expect(page.locator("#servers tbody tr").first).to_contain_text(f"{third.address}down")
             expect(page.locator("#events")).to_contain_text(third.address)
             self.save_screenshot(page, "degraded")
+            link = page.locator("#servers tbody tr a").first.get_attribute("href")
+            partition_list = page.request.get(f"{page.url.rstrip('/')}{link}").text()
+            self.assertIn(
+                f"{cluster.partition_count} of {cluster.partition_count} partitions", partition_list
+            )
             with first.keep_stopped(), second.keep_stopped():
                 expect(page.locator("#health")).to_have_text("No status")
         expect(page.locator("#health")).to_have_text("Healthy")
+        expect(page.locator("#latency")).to_contain_text("started later")
 
     def test_only_lasting_problems_show_and_they_last(self) -> None:
         cluster = self.enterContext(
@@ -219,7 +225,7 @@ class StatusPageTest(unittest.TestCase):
         requested_urls: set[str] = set()
         page.on("request", lambda request: requested_urls.add(request.url))
         page.goto(url)
-        expect(page.locator("#latency")).to_contain_text(f"Without {MARKUP}, which did not answer")
+        expect(page.locator("#latency")).to_contain_text(f"Missing: {MARKUP} did not answer")
         self.save_screenshot(page, "large")
         expect(page.locator("#read-p99 dd")).to_have_text(re.compile(r"^0\.\d+ ms of 5 ms"))
         expect(page.locator("#servers tr", has_text="down")).to_be_in_viewport()
@@ -246,6 +252,9 @@ class StatusPageTest(unittest.TestCase):
         page.locator("#problems .warning").click()
         expect(page.locator("#partition-list tbody tr")).to_have_count(21)
         self.check_widths(page, "partitions")
+        expect(page.locator("#partition-list tbody tr").first).to_contain_text("1,415")
+        page.goto(f"{url}explain?time=noon")
+        expect(page.locator("#health")).to_have_text("Request refused")
         page.goto(f"{url}explain?seconds=900")
         expect(page.locator("#causes tr").first).to_contain_text("server paused")
         expect(page.locator("#timeline")).to_contain_text(f"{addresses[SLOW_INDEX]}: {MARKUP}")

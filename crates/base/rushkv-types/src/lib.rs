@@ -15,6 +15,7 @@ mod prefetch;
 mod progress;
 mod random;
 pub mod retention;
+pub mod server_details;
 mod slot;
 pub mod storage;
 pub mod superseded;

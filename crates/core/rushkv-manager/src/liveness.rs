@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use rushkv_placement::Availability;
 use rushkv_types::control::{Heartbeat, LogDetails, LogSuffix, ReplicaPosition, StoreReport};
+use rushkv_types::server_details::ServerDetails;
 use rushkv_types::superseded::{SalvagedReplicas, SupersededReplica, SupersededReplicas};
 use rushkv_types::{ClusterMap, Duration, EntryId, Instant, Member, PartitionId, StoreId};
 
@@ -60,6 +61,7 @@ struct StoreActivity {
     superseded: Arc<[SupersededReplica]>,
     salvaged: Arc<SalvagedReplicas>,
     backup_read_rate: u32,
+    details: Arc<ServerDetails>,
     has_clock_disagreement: bool,
     /// Sorted by partition.
     positions: Arc<[ReplicaPosition]>,
@@ -101,6 +103,8 @@ pub struct StoreView {
     pub salvaged: Arc<SalvagedReplicas>,
     /// See [`Heartbeat::backup_read_rate`]. It is 0 unless the store is up.
     pub backup_read_rate: u32,
+    /// It is empty unless the store is up.
+    pub details: Arc<ServerDetails>,
     /// See [`Heartbeat::has_clock_disagreement`]. It is false unless the store is up.
     pub has_clock_disagreement: bool,
     positions: Arc<[ReplicaPosition]>,
@@ -246,6 +250,7 @@ impl Liveness {
             }
             if is_full_interval {
                 activity.backup_read_rate = heartbeat.backup_read_rate;
+                activity.details = Arc::new(heartbeat.extensions.get().ok().flatten().unwrap_or_default());
             }
             let is_sample = !self.detect_saturation(&report, now) && is_full_interval;
             for primary in &report.primaries {
@@ -481,6 +486,7 @@ impl Liveness {
                     is_unfit: activity.is_unfit,
                     is_quarantined: activity.quarantine_heard_at.is_some_and(is_recent),
                     backup_read_rate: if is_up { activity.backup_read_rate } else { 0 },
+                    details: if is_up { activity.details.clone() } else { Arc::default() },
                     has_clock_disagreement: is_up && activity.has_clock_disagreement,
                     report,
                     superseded: activity.superseded.clone(),

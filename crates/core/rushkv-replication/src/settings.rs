@@ -60,6 +60,8 @@ pub enum CopyPacing {
 pub struct ReplicationSettings {
     /// This server's addresses and failure domains.
     pub info: StoreInfo,
+    /// The Unix time in seconds at which the node certificate expires, for the status.
+    pub certificate_expiry_s: Option<u64>,
     /// The addresses of the managers.
     pub managers: Vec<Address>,
     /// The shared log.
@@ -97,6 +99,7 @@ impl ReplicationSettings {
     pub fn new(info: StoreInfo, managers: Vec<Address>) -> Self {
         Self {
             info,
+            certificate_expiry_s: None,
             managers,
             log: LogSettings::default(),
             lease_period: Duration::ZERO,

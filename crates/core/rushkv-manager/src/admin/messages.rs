@@ -266,6 +266,12 @@ pub struct PartitionStatus {
     pub full_copy_count: usize,
     /// Reads and writes per second at its primary.
     pub operation_rate: u64,
+    /// Reads per second at its backups.
+    #[serde(default)]
+    pub backup_read_rate: u64,
+    /// The servers that should hold it, but are no members.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub missing_members: Vec<Address>,
     /// The approximate size of one replica.
     pub size_bytes: u64,
     /// Snapshots in progress.

@@ -49,6 +49,7 @@ pub fn build_status(
     warnings.extend(describe_superseded(view));
     warnings.extend(describe_uncompared_stores(view));
     warnings.extend(list_space_warnings(view));
+    warnings.extend(describe_expiring_certificates(view));
     let initial_manager_count = state.initial_size.manager_count;
     if managers.len() < initial_manager_count as usize {
         warnings.push(format!(
@@ -87,6 +88,18 @@ pub fn build_status(
         ..ClusterStatus::default()
     };
     add_versions(view, add_health(view, &plan, status))
+}
+
+fn describe_expiring_certificates(view: &ClusterView) -> Option<String> {
+    let lifetimes =
+        view.stores.iter().filter_map(|(id, store)| Some((*id, store.details.certificate_lifetime_s?)));
+    let (stores, lifetimes): (Vec<_>, Vec<_>) = lifetimes.unzip();
+    Some(format!(
+        "the certificate of {} expires within {} h, and then no new connection opens; renew it, and send SIGHUP to \
+         every process",
+        join_addresses(view, &stores),
+        lifetimes.into_iter().min()?.div_ceil(3600)
+    ))
 }
 
 fn describe_manager_problem(ManagerStatus { address, state, .. }: &ManagerStatus) -> Option<String> {
@@ -194,6 +207,14 @@ fn describe_partition(view: &ClusterView, plan: &Plan, partition: PartitionId) -
         operation_rate: find_recent_rate(view, partition)
             .filter(|_| !view.is_down(configuration.primary.store))
             .unwrap_or(0),
+        backup_read_rate: (configuration.backups.iter())
+            .flat_map(|backup| &view.stores[&backup.store].details.backup_read_rates)
+            .filter_map(|&(other, rate)| (other == partition).then_some(u64::from(rate)))
+            .sum(),
+        missing_members: (configuration.targets.iter())
+            .filter(|&&store| configuration.iter_members().all(|member| member.store != store))
+            .map(|&store| state.get_address(store).to_owned())
+            .collect(),
         size_bytes: view.loads.get(partition.to_index()).map_or(0, |load| load.size_bytes),
         copies: report.iter().flat_map(|report| &report.copies).map(describe_copy).collect(),
         problem: diagnose_partition(view, plan, partition, is_serving),

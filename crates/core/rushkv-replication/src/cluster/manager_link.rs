@@ -65,8 +65,6 @@ pub(crate) struct ManagerLink {
     reported_at: RunTime,
     /// `reported_at` on the monotonic clock. Requests also arrive while the run clock stands still.
     sampled_at: Instant,
-    /// The reads that this server has answered as a backup since the last report.
-    pub backup_read_count: u64,
     proposals: Vec<Proposal>,
     has_retransmission: bool,
     admin_requests: BTreeMap<u64, AdminRequest>,

@@ -85,8 +85,8 @@ impl Replicator {
 
     /// Records that the read of `arrival` has been answered as `route` permits.
     pub fn record_backup_read(&mut self, partition: PartitionId, arrival: Arrival, route: BackupRoute) {
-        self.context.manager.backup_read_count += 1;
         let state = &mut self.replicas.get_mut(partition).expect("a backup has a replica").state;
+        state.backup_read_count += 1;
         let version =
             if route == BackupRoute::Serve { state.commit_version } else { state.log.get_last().version };
         if state.last_backup_read.is_none_or(|(time, _)| time < arrival.time) {

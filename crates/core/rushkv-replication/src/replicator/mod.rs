@@ -16,6 +16,7 @@ mod proposal_relay;
 mod registration;
 mod requests;
 mod retained_log;
+mod server_details;
 mod superseded;
 mod survey;
 mod timers;

@@ -14,6 +14,7 @@ use rushkv_types::control::{
 };
 use rushkv_types::driver::{FrameLane, Host};
 use rushkv_types::frame::{FrameError, FrameKind, encode_frame};
+use rushkv_types::server_details::ServerDetails;
 use rushkv_types::survey::LOST_HISTORY_INCREMENT;
 use rushkv_types::{Address, ClusterId, Epoch, MapDelta, PartitionId, StoreId, StoreState, Version};
 
@@ -268,14 +269,15 @@ impl Replicator {
         let collected = self.collect_positions();
         let positions_revision = if collected.is_some() { self.context.map.revision } else { 0 };
         let (positions, unsynced_partitions) = collected.unwrap_or_default();
-        let (report, backup_read_rate) = has_report.then(|| self.build_report()).unzip();
+        let (report, details) = has_report.then(|| self.build_report()).unzip();
+        let details = details.unwrap_or_default();
         let has_clock_disagreement = self.context.clock.wall.get_doubt() == Doubt::Persistent;
         let mut heartbeat = Heartbeat {
             sent_at: self.context.clock.now,
             // The manager cannot otherwise tell that a server with a current map receives nothing.
             is_unfit: self.context.health.unfit_since.is_some() || self.context.is_isolated(),
             report,
-            backup_read_rate: backup_read_rate.unwrap_or(0),
+            backup_read_rate: details.backup_read_rates.iter().map(|(_, rate)| rate).sum(),
             log_suffixes: self.list_log_suffixes(&positions),
             positions,
             positions_revision,
@@ -287,6 +289,9 @@ impl Replicator {
             has_clock_disagreement,
             extensions: self.build_version_extensions().with(&self.build_history_report()),
         };
+        if details != ServerDetails::default() {
+            heartbeat.extensions.set(&details);
+        }
         self.report_kept_replicas(&mut heartbeat);
         self.send_to_manager(host, ManagerRequest::Heartbeat(heartbeat), false);
         let (context, map) = (&self.context, self.get_base_map());
@@ -327,7 +332,7 @@ impl Replicator {
     }
 
     /// Returns the report, and the rate of reads as a backup.
-    fn build_report(&mut self) -> (StoreReport, u32) {
+    fn build_report(&mut self) -> (StoreReport, ServerDetails) {
         let context = &mut self.context;
         let interval = context.manager.record_report(&context.clock);
         let mut primaries = Vec::new();
@@ -361,7 +366,7 @@ impl Replicator {
             is_saturated: context.health.saturation.is_saturated(context.get_run_time()),
             disk_space: context.checkpoint.disk_space,
         };
-        (report, compute_rate(interval, std::mem::take(&mut context.manager.backup_read_count)))
+        (report, self.collect_details(interval))
     }
 
     /// Lists the learners that do not answer. It also keeps them probed, since an idle learner would never appear here.

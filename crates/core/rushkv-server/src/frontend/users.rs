@@ -122,6 +122,11 @@ pub(crate) fn authenticate_user(users: &[User], name: &[u8], password: &[u8]) ->
 }
 
 impl Server {
+    /// Sets the Unix time in seconds at which the reloaded certificate expires.
+    pub fn set_certificate_expiry(&mut self, expiry_s: Option<u64>) {
+        self.replicator.set_certificate_expiry(expiry_s);
+    }
+
     /// Replaces the users, of which there must be some before and after. The connections of a user that was removed or
     /// changed are closed, because their queued and waiting requests were checked against the former permissions.
     pub fn replace_users(&mut self, host: &mut dyn Host, users: Vec<User>) {

@@ -27,3 +27,23 @@ fn pauses_of_a_primary_do_not_inflate_its_rate() {
         assert!(rate.abs_diff(expected_rate) < expected_rate / 3, "rate {rate}, expected {expected_rate}");
     });
 }
+
+#[test]
+fn status_counts_the_reads_at_a_backup_for_their_partition() {
+    run_adjusted_script(
+        |_| {},
+        |script| {
+            let [_, backup, _] = script.get_members();
+            let session = script.open_session(backup);
+            script.execute_in_session(session, "READONLY");
+            for _ in 0..300 {
+                script.execute_in_session(session, "EXISTS {s}:a");
+                script.run_for(10);
+            }
+            let AdminReply::Status(status) = script.execute_admin_request(&AdminRequest::Status) else {
+                panic!()
+            };
+            assert!((50..=100).contains(&status.partitions[0].backup_read_rate), "{status:?}");
+        },
+    );
+}

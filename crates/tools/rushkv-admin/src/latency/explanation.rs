@@ -144,7 +144,8 @@ fn name_servers(first_address: &str, server_count: usize) -> String {
     }
 }
 
-fn list_gaps(latency: &ClusterLatency) -> Vec<String> {
+/// Describes the requests that `latency` lacks.
+pub fn list_gaps(latency: &ClusterLatency) -> Vec<String> {
     let mut gaps = Vec::new();
     if let Some((address, error)) = latency.failures.first() {
         gaps.push(format!("{} did not answer ({error})", name_servers(address, latency.failures.len())));

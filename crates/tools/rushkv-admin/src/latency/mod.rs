@@ -18,6 +18,7 @@ use tokio::task::JoinSet;
 
 pub use self::explanation::{
     Explanation, TimelineEntry, build_timeline, format_duration, format_p99, is_over_target, list_causes,
+    list_gaps,
 };
 pub use self::period::{Period, format_time, parse_time, read_wall_clock};
 

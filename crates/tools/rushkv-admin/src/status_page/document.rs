@@ -53,16 +53,17 @@ pub fn render_page(snapshot: &Snapshot, is_reloading: bool, body: &Markup) -> St
     render_document(health, is_reloading, &body)
 }
 
-/// Returns a page with `message`. A transient error reloads itself.
+/// Returns a page with `message`. A transient error is the cluster's, and reloads itself. Any other is the request's.
 pub fn render_error(message: &str, is_transient: bool) -> String {
+    let (headline, class) = if is_transient { ("No status", "bad") } else { ("Request refused", "warning") };
     let body = html! {
         header {
-            h1 { a href="/" { "RushKV" } " " span #health .badge.bad { "No status" } }
+            h1 { a href="/" { "RushKV" } " " span #health class={ "badge " (class) } { (headline) } }
             span.note { "As of " time #as-of { (format_time(read_wall_clock(), "%F %T %Z")) } "." }
         }
         p #error { (render_commands(message)) }
     };
-    render_document("No status", is_transient, &body)
+    render_document(headline, is_transient, &body)
 }
 
 fn render_document(title: &str, is_reloading: bool, body: &Markup) -> String {

@@ -9,7 +9,7 @@ use super::plot::render_plot;
 use super::{DEFAULT_OVERVIEW_SECONDS, Query, Snapshot};
 use crate::latency::{
     ClusterLatency, Explanation, Period, TimelineEntry, build_timeline, format_duration, format_p99,
-    format_time, is_over_target, list_causes,
+    format_time, is_over_target, list_causes, list_gaps,
 };
 
 const PERIOD_CHOICES: [(u32, &str); 4] = [(900, "15 min"), (3600, "1 h"), (21_600, "6 h"), (86_400, "24 h")];
@@ -68,9 +68,7 @@ pub fn render_latency_section(snapshot: &Snapshot, latency: &ClusterLatency, que
                     (render_timeline(&build_timeline(latency, &[], period, MAX_SUMMARY_COUNT + 1)))
                 }
             }
-            @if let Some((address, _)) = latency.failures.first() {
-                p.note { "Without " (address) @if latency.failures.len() > 1 { " and " (latency.failures.len() - 1) " more" } ", which did not answer." }
-            }
+            @for gap in list_gaps(latency) { p.note { "Missing: " (gap) } }
         }
     }
 }

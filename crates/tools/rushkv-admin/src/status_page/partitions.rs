@@ -60,10 +60,11 @@ pub fn render_partition_list(snapshot: &Snapshot, query: &Query) -> String {
         query.like.map(|id| partitions.get(id.to_index()).and_then(|partition| partition.problem.as_ref()));
     let is_selected = |partition: &&PartitionStatus| {
         query.state.as_ref().is_none_or(|state| get_state(partition).1 == state)
-            && query
-                .server
-                .as_ref()
-                .is_none_or(|server| partition.primary == *server || partition.backups.contains(server))
+            && query.server.as_ref().is_none_or(|server| {
+                partition.primary == *server
+                    || partition.backups.contains(server)
+                    || partition.missing_members.contains(server)
+            })
             && problem.is_none_or(|problem| problem.is_some() && partition.problem.as_ref() == problem)
     };
     let selected: Vec<_> = partitions.iter().filter(is_selected).collect();
@@ -85,7 +86,7 @@ pub fn render_partition_list(snapshot: &Snapshot, query: &Query) -> String {
                     td.number { (partition.id) } td.name { span class={ "badge " (class) } { (state) } }
                     td.number { (slots.start) "-" (slots.end - 1) }
                     td.name { (partition.primary) } td.unbroken { (partition.backups.join(", ")) }
-                    td.number { (format_count(partition.operation_rate)) } td.number { (format_bytes(partition.size_bytes)) }
+                    td.number { (format_count(partition.operation_rate + partition.backup_read_rate)) } td.number { (format_bytes(partition.size_bytes)) }
                     @if problem.is_none() { td.problem { (render_commands(partition.problem.as_deref().unwrap_or_default())) } }
                 } } }
             } }

@@ -101,7 +101,11 @@ fn start_node_reloader(
         let users = users_directory.as_deref().map(read_users).transpose()?;
         security.reload_certificates()?;
         if let Some(users) = users {
-            driver.update_node(|server: &mut Server, host| server.replace_users(host, users));
+            let expiry_s = security.find_certificate_expiry();
+            driver.update_node(move |server: &mut Server, host| {
+                server.replace_users(host, users);
+                server.set_certificate_expiry(expiry_s);
+            });
         }
         Ok(())
     };

@@ -212,6 +212,7 @@ pub fn run_server(options: &ServerOptions) -> anyhow::Result<()> {
         );
     }
     process.driver_settings.io_thread_count = io_thread_count;
+    settings.replication.certificate_expiry_s = process.driver_settings.security.find_certificate_expiry();
     process.driver_settings.loop_cpu = loop_cpu;
     process.driver_settings.uses_io_uring = options.tuning.select_io_uring();
     process.driver_settings.reserves_busy_cpu = loop_cpu.is_none() && !options.tuning.no_loop_cpu;

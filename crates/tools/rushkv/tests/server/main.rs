@@ -2,6 +2,7 @@
 
 mod backup_reads;
 mod blocking;
+mod certificates;
 #[path = "../common/mod.rs"]
 mod common;
 mod disk_space;

@@ -1,0 +1,22 @@
+//! What a server reports only for the status.
+
+use serde::{Deserialize, Serialize};
+
+use crate::PartitionId;
+use crate::extension::Extension;
+
+/// A server reports its certificate from this many seconds before the expiry on.
+pub const CERTIFICATE_WARNING_SECONDS: u64 = 7 * 86_400;
+
+/// The extension of a heartbeat with a report. It is absent if it has the default value.
+#[derive(Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct ServerDetails {
+    /// The reads per second that the server has answered as a backup, for the partitions that had any.
+    pub backup_read_rates: Vec<(PartitionId, u32)>,
+    /// The seconds until the loaded certificate expires, if at most [`CERTIFICATE_WARNING_SECONDS`].
+    pub certificate_lifetime_s: Option<u64>,
+}
+
+impl Extension for ServerDetails {
+    const TAG: &'static str = "details";
+}

@@ -1,0 +1,30 @@
+//! Collects what the managers need only for the status.
+
+use rushkv_types::Duration;
+use rushkv_types::server_details::{CERTIFICATE_WARNING_SECONDS, ServerDetails};
+
+use super::Replicator;
+use crate::cluster::manager_link::compute_rate;
+
+impl Replicator {
+    /// Sets the Unix time in seconds at which the loaded certificate expires.
+    pub fn set_certificate_expiry(&mut self, expiry_s: Option<u64>) {
+        self.context.settings.certificate_expiry_s = expiry_s;
+    }
+
+    /// Returns the details of the last `interval`, and resets their counters.
+    pub(super) fn collect_details(&mut self, interval: Duration) -> ServerDetails {
+        let mut backup_read_rates = Vec::new();
+        self.replicas.visit_all(|replica| {
+            let read_count = std::mem::take(&mut replica.state.backup_read_count);
+            backup_read_rates.extend(
+                (read_count > 0).then(|| (replica.state.partition, compute_rate(interval, read_count))),
+            );
+        });
+        let (clock, expiry_s) = (&self.context.clock, self.context.settings.certificate_expiry_s);
+        let lifetime_s =
+            expiry_s.map(|time| time.saturating_sub(clock.wall.get_local_time(clock.now) / 1000));
+        let certificate_lifetime_s = lifetime_s.filter(|seconds| *seconds <= CERTIFICATE_WARNING_SECONDS);
+        ServerDetails { backup_read_rates, certificate_lifetime_s }
+    }
+}
