@@ -1,5 +1,6 @@
 //! `rushkv server`.
 
+use std::net::SocketAddr;
 use std::num::NonZero;
 use std::sync::Arc;
 use std::time::Duration;
@@ -167,6 +168,13 @@ fn get_default_host(peers: &Endpoint) -> &str {
     }
 }
 
+fn get_replica_address(clients: &Endpoint, offset: NonZero<u16>) -> anyhow::Result<SocketAddr> {
+    let (ip, port) = (clients.socket_address.ip(), clients.socket_address.port());
+    let replica_port = (port.checked_add(offset.get()))
+        .with_context(|| format!("replica-port-offset {offset} plus the client port {port} exceeds 65535"))?;
+    Ok((ip, replica_port).into())
+}
+
 /// Runs a server until it is stopped.
 pub fn run_server(options: &ServerOptions) -> anyhow::Result<()> {
     let memory_bytes = fit_memory_budget(options.memory, read_memory_limit())? as usize;
@@ -199,11 +207,7 @@ pub fn run_server(options: &ServerOptions) -> anyhow::Result<()> {
 
     let mut process = NodeProcess::prepare(&options.node, "server", &peers, Some(&clients))?;
     if let Some(offset) = options.replica_port_offset {
-        let (ip, port) = (clients.socket_address.ip(), clients.socket_address.port());
-        let replica_port = (port.checked_add(offset.get())).with_context(|| {
-            format!("replica-port-offset {offset} plus the client port {port} exceeds 65535")
-        })?;
-        process.driver_settings.client_listeners.push(bind_listener((ip, replica_port).into())?);
+        process.driver_settings.client_listeners.push(bind_listener(get_replica_address(&clients, offset)?)?);
     }
     if memory_bytes < options.memory as usize {
         let [requested, budget] = [options.memory, memory_bytes as u64].map(format_bytes);
