@@ -20,6 +20,7 @@
 //! | server | `Pong` | wall time, and the active feature version unless it is 0 |
 //! | server | `Members` | (address, zone) pairs, then (partition, epoch, member count, indexes of the pairs) entries |
 //! | server | `Decline` | tag, [`DeclineReason`] |
+//! | server | `Load` | a `Reply` with a reserved tag, which earlier clients ignore, and a RESP integer: 1 if the server is degraded |
 //!
 //! A server may execute and answer the calls of one connection in any order, but a [`Batch`] can require its
 //! predecessor. A *route epoch* is the `primary_epoch` of a configuration, so it orders all claims about a primary.
@@ -64,6 +65,9 @@ pub type Tag = u64;
 /// The tag and the start of the only command of [`write_abandonment`]. Its argument is the tag of the pop.
 const ABANDONMENT_TAG: Tag = Tag::MAX;
 const ABANDONMENT_PREFIX: &[u8] = b"*2\r\n$11\r\nRKV.ABANDON\r\n$8\r\n";
+
+/// The tag of [`ServerFrame::Load`].
+const LOAD_TAG: Tag = Tag::MAX - 1;
 
 /// The furthest that [`Envelope::expires_at`] may be ahead of the partition's time, in milliseconds.
 pub const MAX_ENVELOPE_LIFETIME_MS: u64 = 24 * 60 * 60 * 1000;
@@ -315,6 +319,11 @@ pub enum ServerFrame<'a> {
         /// The cause.
         reason: DeclineReason,
     },
+    /// The calls of this connection have a standing backlog at the server, so the client should send fewer at once.
+    Load {
+        /// Whether the server serves less than before, as opposed to having more to do.
+        is_degraded: bool,
+    },
 }
 
 /// A violation of the frame format. The connection cannot continue after it.
@@ -407,6 +416,9 @@ fn parse_call(mut reader: Reader<'_>) -> Result<Call<'_>, FrameError> {
 pub fn parse_server_frame(input: &[u8]) -> Result<Option<(ServerFrame<'_>, usize)>, FrameError> {
     let Some((mut reader, size)) = split_frame(input, MAX_SERVER_FRAME_BYTES)? else { return Ok(None) };
     let frame = match reader.read_u8()? {
+        KIND_REPLY if reader.0.starts_with(&LOAD_TAG.to_le_bytes()) => {
+            ServerFrame::Load { is_degraded: reader.0.ends_with(b":1\r\n") }
+        }
         KIND_REPLY => ServerFrame::Reply {
             tag: reader.read_u64()?,
             version: Version(reader.read_u64()?),
@@ -589,6 +601,11 @@ pub fn write_reply(output: &mut Vec<u8>, tag: Tag, version: Version, reply: &[u8
     let start = begin_reply(output, tag, version);
     output.extend_from_slice(reply);
     finish_frame(output, start);
+}
+
+/// Appends a `Load` frame.
+pub fn write_load(output: &mut Vec<u8>, is_degraded: bool) {
+    write_reply(output, LOAD_TAG, Version::NONE, if is_degraded { b":1\r\n" } else { b":0\r\n" });
 }
 
 /// Appends the start of a `Reply` frame. A RESP reply of `reply_length` bytes must follow it on the connection.

@@ -11,7 +11,7 @@ pub enum Cause {
     /// The client already holds its maximum number of calls or request bytes.
     #[error("the client's call queue is full")]
     QueueFull,
-    /// The server answers calls more slowly than they arrive, and this one would exceed `max_queue_delay`.
+    /// The server answers calls more slowly than they arrive, and this one has waited for `max_queue_delay`.
     #[error("the server is overloaded")]
     Overloaded,
     /// The caller has abandoned the write, so it was not sent, or not sent again.

@@ -52,8 +52,8 @@ pub struct ClientSettings {
     pub expiry_margin: Duration,
     /// The number of servers that push routes to this client.
     pub subscription_count: usize,
-    /// While a server is overloaded, calls that would wait for longer than this are refused. Overload means
-    /// that its replies have taken longer, and its backlog has grown, for 4 to 32 times this duration.
+    /// While a server is overloaded, calls that have waited in the client for this long are refused. Set [`Duration::MAX`] for a
+    /// bulk load that does not bound its concurrency.
     pub max_queue_delay: Duration,
     /// The largest number of unfinished calls.
     pub max_call_count: usize,
@@ -91,7 +91,7 @@ impl ClientSettings {
             connection_timeout: Duration::from_secs(1),
             expiry_margin: Duration::from_secs(30),
             subscription_count: 3,
-            max_queue_delay: Duration::from_millis(250),
+            max_queue_delay: rushkv_admission::tuning::MAX_QUEUE_DELAY,
             max_call_count: 1 << 19,
             max_request_bytes: 256 << 20,
             hedges_reads: true,

@@ -480,6 +480,7 @@ impl Server {
         self.expire_waiting_requests(host, self.now);
         self.expire_uncommitted_replies(host, self.now);
         self.mark_stalled_replies();
+        self.sweep_throttled_connections(host);
         self.cancel_abandoned_admin_requests(host);
         self.retransmit_forwarded_scans(host);
         self.topology.start_health_timeout(self.now);
@@ -506,6 +507,7 @@ impl Server {
             || self.uncommitted.get_reply_count() > 0
             || self.forwarded_scans.has_sent_request()
             || self.clients.has_paused_connection()
+            || self.clients.scheduler.has_throttled()
             || !self.undelivered_items.is_empty()
         {
             return self.next_sweep;
@@ -621,6 +623,7 @@ impl Node for Server {
             .min(feed_deadline)
             .min(watch_deadline)
             .min(forwarding_deadline)
+            .min(self.get_throttle_deadline())
             .min(client_deadline);
         let deadline = if has_more_work { self.now } else { deadline };
         if host.has_pending_input() {

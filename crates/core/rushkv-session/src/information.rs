@@ -13,6 +13,9 @@ pub(crate) const REDIS_VERSION: &str = "7.2.4";
 /// The patterns of `CONFIG GET` are matched on the event loop.
 const MAX_CONFIG_PATTERN_BYTES: usize = 16 << 10;
 
+/// The section whose fields are named after commands. As in Redis, the default sections omit it.
+pub const COMMAND_STATISTICS_TITLE: &str = "Commandstats";
+
 /// The names and values of `INFO` fields or of parameters.
 pub type Fields = Vec<(&'static str, String)>;
 
@@ -116,11 +119,16 @@ impl Information {
     /// Writes the reply to `INFO names`.
     pub fn write_sections(&self, names: &[&[u8]], writer: &mut ReplyWriter<'_>) {
         let is_named = |title: &str| names.iter().any(|name| name.eq_ignore_ascii_case(title.as_bytes()));
-        let includes_all = names.is_empty() || ["all", "default", "everything"].into_iter().any(is_named);
+        let includes_all = is_named("all") || is_named("everything");
+        let includes_default = names.is_empty() || is_named("default");
+        let is_included = |title| {
+            includes_all || is_named(title) || (includes_default && title != COMMAND_STATISTICS_TITLE)
+        };
         let mut text = String::new();
-        for (title, fields) in self.0.iter().filter(|(title, _)| includes_all || is_named(title)) {
+        for (title, fields) in self.0.iter().filter(|(title, _)| is_included(title)) {
             let _ = write!(text, "{}# {title}\r\n", if text.is_empty() { "" } else { "\r\n" });
-            fields.iter().for_each(|(name, value)| text.extend([name, ":", value, "\r\n"]));
+            let prefix = if *title == COMMAND_STATISTICS_TITLE { "cmdstat_" } else { "" };
+            fields.iter().for_each(|(name, value)| text.extend([prefix, name, ":", value, "\r\n"]));
         }
         writer.write_verbatim(text);
     }

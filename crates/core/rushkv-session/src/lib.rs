@@ -18,7 +18,7 @@ mod transaction;
 pub use arguments::{create_subcommand_error, format_argument, get_subcommand, parse_integer_argument};
 pub use cluster::{ClusterCommand, WaitCommand};
 pub use handshake::{DEFAULT_USER_NAME, Login, NOT_AUTHENTICATED_ERROR, needs_authentication};
-pub use information::{Endpoint, Fields, Information};
+pub use information::{COMMAND_STATISTICS_TITLE, Endpoint, Fields, Information};
 pub use keyspace::{KeyspaceCommand, is_keyspace_command};
 pub use memory::{
     AUTHENTICATION_TIMEOUT, ConnectionMemory, MEMORY_WAIT_TIMEOUT, PIPELINE_INPUT_BYTES, Pressure,

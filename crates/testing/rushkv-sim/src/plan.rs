@@ -154,6 +154,9 @@ pub struct Load {
     /// If present, one more stock client repeats whole pipelines after a redirect, and pauses in them at these positions.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub library_pauses: Option<PausePositions>,
+    /// Whether two more such clients periodically overload one partition, without waiting for their replies.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_surges: bool,
     /// The mean interval between two bursts of one client.
     pub burst_interval_us: u64,
     /// The largest number of requests in a burst.
@@ -190,9 +193,16 @@ impl Load {
         is_polling_client || (end.saturating_sub(self.read_only_client_count)..end).contains(&index)
     }
 
-    /// Returns whether the client at `index` is the one of `library_pauses`.
+    /// Returns whether the client at `index` is the one of `library_pauses`, or one of `has_surges`.
     pub fn is_library_client(&self, index: usize) -> bool {
-        self.library_pauses.is_some() && index + 1 == self.count_clients()
+        (self.native_client_count + self.stock_client_count + self.sequential_client_count
+            ..self.count_clients())
+            .contains(&index)
+    }
+
+    /// Returns whether the client at `index` is one of `has_surges`.
+    pub fn is_surge_client(&self, index: usize) -> bool {
+        self.has_surges && self.is_library_client(index) && index + 2 >= self.count_clients()
     }
 
     /// Returns the number of clients of all kinds.
@@ -201,6 +211,7 @@ impl Load {
             + self.stock_client_count
             + self.sequential_client_count
             + usize::from(self.library_pauses.is_some())
+            + 2 * usize::from(self.has_surges)
     }
 }
 

@@ -15,6 +15,7 @@ const CHECKED_LOAD: Load = Load {
     stock_client_count: 1,
     sequential_client_count: 0,
     library_pauses: None,
+    has_surges: false,
     burst_interval_us: 10_000,
     max_burst_size: 1,
     max_pending_count: 8,

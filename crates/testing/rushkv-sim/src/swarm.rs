@@ -137,6 +137,10 @@ pub fn draw_plan(seed: u64) -> Plan {
     faults.sort_by_key(|fault| fault.at_ms);
     (plan.faults, plan.outages) = (faults, outages);
     plan.load.library_pauses = seed.is_multiple_of(2).then_some(PausePositions::WithinRequests);
+    if seed % 32 == 4 {
+        (plan.load.has_surges, plan.tuning.max_requests_per_turn, plan.hardware.event_cost_ns) =
+            (true, 1, 50_000);
+    }
     upgrades::add_upgrade(&mut plan);
     retention::add_retention(&mut plan);
     plan
@@ -297,6 +301,7 @@ fn draw_load(random: &mut Random, partition_count: u32) -> Load {
         read_only_client_count,
         sequential_client_count: choose_value(random, &[0, 1, 4, 8]),
         library_pauses: None,
+        has_surges: false,
         burst_interval_us: 500_000 * client_count * (max_burst_size + 1) / request_rate,
         max_burst_size,
         max_pending_count: choose_value(random, &[2, 4, 8]),

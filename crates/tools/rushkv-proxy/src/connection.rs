@@ -16,9 +16,11 @@ use rushkv_runtime::read_clock;
 use rushkv_session::{
     AUTHENTICATION_TIMEOUT, PIPELINE_INPUT_BYTES, Pressure, ResendRisk, UnfinishedWork, get_max_request_bytes,
 };
+use rushkv_types::Instant;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::time::{Sleep, sleep, timeout};
 
+use super::admission::{Admission, Allowance};
 use super::blocking::{BlockingPhase, InputState};
 use super::budget::{MemoryAccount, Usage};
 use super::input_monitor::InputMonitor;
@@ -33,6 +35,8 @@ const RESET_TIMEOUT: Duration = Duration::from_secs(1);
 /// The interval at which a connection whose client is not reading checks whether its limits have risen, and one that waits
 /// for memory checks its reply timeout.
 const PRESSURE_CHECK_INTERVAL: Duration = Duration::from_millis(100);
+/// The interval at which the replies of a long pipeline restart the reply timeout of its later calls.
+const PROGRESS_REPORT_INTERVAL: Duration = Duration::from_millis(50);
 /// The interval at which a connection of a stopping proxy checks whether it may close.
 const CLOSE_CHECK_INTERVAL: Duration = Duration::from_millis(5);
 /// The input up to which a stopping proxy withholds its refusals, so that a client that waits for them stops sending.
@@ -125,7 +129,10 @@ struct Connection<Stream> {
     authentication_timer: AuthenticationTimer,
     resend_risk: ResendRisk,
     /// The time since which the client has waited for its next reply.
-    waiting_since: rushkv_types::Instant,
+    waiting_since: Instant,
+    /// When the client last restarted the reply timeout of the calls.
+    progress_reported_at: Instant,
+    admission: Admission,
     stop_listener: StopListener,
     /// Whether the connection has noticed that the proxy is stopping. No request starts then.
     is_stopping: bool,
@@ -152,6 +159,8 @@ pub async fn serve_connection(
         authentication_timer: AuthenticationTimer::default(),
         resend_risk: ResendRisk::default(),
         waiting_since: read_clock(),
+        progress_reported_at: Instant::ZERO,
+        admission: Admission::default(),
         stop_listener,
         is_stopping: false,
     };
@@ -184,10 +193,11 @@ impl<Stream: AsyncRead + AsyncWrite + Unpin> Connection<Stream> {
             self.release_failed_slots()?;
             self.refuse_abandoned_writes().await;
             self.is_stopping = self.stop_listener.is_stopping();
+            let now = read_clock();
             let stop =
-                if self.must_withhold_replies() { Stop::NeedsInput } else { self.execute_input(limits) };
+                if self.must_withhold_replies() { Stop::NeedsInput } else { self.execute_input(limits, now) };
             self.session.requests.metrics.finish_pass();
-            self.update_reply_timeout(is_waiting);
+            self.update_reply_timeout(is_waiting, now);
             // A library that has not received the reply repeats its transaction without the watch.
             if self.session.has_finished_watch() && !self.socket.tcp_state.has_input_ended()? {
                 self.session.watches.end_watch();
@@ -212,7 +222,11 @@ impl<Stream: AsyncRead + AsyncWrite + Unpin> Connection<Stream> {
             let has_input_memory = !is_request_large || self.has_input_grant;
             let has_input_room = match stop {
                 Stop::NeedsInput => has_input_memory,
-                _ => self.socket.is_write_blocked && input_bytes < limits.blocked_input_bytes,
+                _ if self.socket.is_write_blocked => input_bytes < limits.blocked_input_bytes,
+                _ => {
+                    input_bytes < self.admission.input.get_read_ahead_bytes(now)
+                        && self.account.get_read_ahead_bytes() > 0
+                }
             };
             self.update_charge();
             self.socket.max_read_bytes = if self.has_input_grant { CHUNK_BYTES } else { limits.read_bytes };
@@ -296,8 +310,7 @@ impl<Stream: AsyncRead + AsyncWrite + Unpin> Connection<Stream> {
 
     /// Gives the next calls the rest of the reply timeout, if they may share a pipeline with a write. `is_waiting` states that
     /// the client has all replies before an unanswered request.
-    fn update_reply_timeout(&mut self, is_waiting: bool) {
-        let now = read_clock();
+    fn update_reply_timeout(&mut self, is_waiting: bool, now: Instant) {
         if !is_waiting {
             self.waiting_since = now;
         }
@@ -305,9 +318,23 @@ impl<Stream: AsyncRead + AsyncWrite + Unpin> Connection<Stream> {
             self.resend_risk.record_write();
         }
         if let Some(client) = &mut self.session.client {
+            let requests = &self.session.requests;
             let timeout =
                 client.get_default_reply_timeout().filter(|_| self.resend_risk.may_include_write(now));
-            client.reply_timeout = timeout.map(|timeout| timeout.saturating_sub(now - self.waiting_since));
+            client.reply_timeout = match timeout {
+                _ if !self.resend_risk.has_write() && requests.has_only_repeatable_write() => {
+                    Some(Duration::MAX)
+                }
+                timeout => timeout.map(|timeout| timeout.saturating_sub(now - self.waiting_since)),
+            };
+            if !is_waiting
+                && requests.has_calls()
+                && requests.failed_slots.is_empty()
+                && now - self.progress_reported_at >= PROGRESS_REPORT_INTERVAL
+            {
+                self.progress_reported_at = now;
+                client.record_progress(self.session.state.id);
+            }
         }
     }
 
@@ -329,15 +356,26 @@ impl<Stream: AsyncRead + AsyncWrite + Unpin> Connection<Stream> {
     }
 
     /// Starts and removes complete requests.
-    fn execute_input(&mut self, limits: Limits) -> Stop {
+    fn execute_input(&mut self, limits: Limits, now: Instant) -> Stop {
         let (session, input, mut offset) = (&mut self.session, self.socket.input.get_bytes(), 0);
         let output = &mut self.socket.output;
         self.parser.set_max_request_bytes(get_max_request_bytes(session.is_authenticated()));
+        let Allowance { max_step_count, refused_offsets } = self.admission.begin_pass(
+            session.state.id,
+            session.client.as_ref(),
+            session.requests.get_step_count(),
+            input.len(),
+            now,
+        );
         let stop = loop {
             if session.is_closing
                 || output.get_byte_count() >= limits.output_bytes
                 || session.requests.is_full(limits.step_count, limits.pipeline_bytes)
             {
+                break Stop::Backpressure;
+            }
+            let is_shed = refused_offsets.contains(&offset);
+            if !is_shed && offset < input.len() && session.requests.get_step_count() >= max_step_count {
                 break Stop::Backpressure;
             }
             match self.parser.parse_request(&input[offset..]) {
@@ -346,6 +384,9 @@ impl<Stream: AsyncRead + AsyncWrite + Unpin> Connection<Stream> {
                 Ok(ParsedRequest::Request { length, .. }) if self.is_stopping => {
                     session.refuse_request(STOPPING_ERROR.into());
                     offset += length;
+                }
+                Ok(ParsedRequest::Request { length, frame }) if is_shed && session.shed_request(&frame) => {
+                    offset += length
                 }
                 Ok(ParsedRequest::Request { length, frame }) => match session.dispatch_request(&frame) {
                     Dispatch::Started => offset += length,
@@ -370,6 +411,13 @@ impl<Stream: AsyncRead + AsyncWrite + Unpin> Connection<Stream> {
             }
             session.requests.collect_replies(output);
         };
+        match stop {
+            Stop::NeedsInput => self.admission.input.end_backlog(),
+            _ => self
+                .admission
+                .input
+                .record_execution(offset, std::mem::take(&mut session.requests.has_new_read)),
+        }
         // A grant covers one request.
         self.has_input_grant &= offset == 0;
         self.socket.input.consume_bytes(offset);

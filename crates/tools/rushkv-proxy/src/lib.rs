@@ -7,6 +7,7 @@
 #[macro_use]
 extern crate rushkv_cli_support;
 
+mod admission;
 mod backends;
 mod blocking;
 mod budget;
@@ -142,6 +143,8 @@ fn load_frontend(options: &ProxyOptions) -> anyhow::Result<Frontend> {
     let reply_timeout = Duration::from_millis(options.reply_timeout.into());
     (limits.reply_timeout, limits.call_timeout) =
         (Some(reply_timeout), limits.call_timeout.max(reply_timeout));
+    // A connection sheds its own input, so that its admitted commands keep their order.
+    limits.max_queue_delay = Duration::MAX;
     let factor = (options.thread_memory as usize).div_ceil(limits.max_request_bytes);
     limits.max_call_count = limits.max_call_count.saturating_mul(factor);
     limits.max_request_bytes = limits.max_request_bytes.saturating_mul(factor);

@@ -32,6 +32,7 @@ pub struct ThreadState {
 pub struct SharedMetrics {
     latencies: Mutex<RequestHistograms>,
     pub refused_connection_count: AtomicU64,
+    shed_count: AtomicU64,
     /// The failed requests that were not applied, and the uncertain ones.
     failure_counts: [AtomicU64; 2],
 }
@@ -41,8 +42,13 @@ impl SharedMetrics {
         let help = "The time from the start of a request in the proxy to its reply, with all retries.";
         let latencies =
             RequestHistograms::new("proxy_request_latency_seconds", help, |index| get_commands()[index].name);
-        let (refused_connection_count, failure_counts) = Default::default();
-        Arc::new(Self { latencies: Mutex::new(latencies), refused_connection_count, failure_counts })
+        let (refused_connection_count, shed_count, failure_counts) = Default::default();
+        Arc::new(Self {
+            latencies: Mutex::new(latencies),
+            refused_connection_count,
+            shed_count,
+            failure_counts,
+        })
     }
 
     fn lock_latencies(&self) -> std::sync::MutexGuard<'_, RequestHistograms> {
@@ -68,6 +74,11 @@ impl SharedMetrics {
         );
         let help = "Connections that were refused at the limit of connections or of open files.";
         report.add_counter("proxy_refused_connections", help, self.refused_connection_count.load(Relaxed));
+        report.add_counter(
+            "proxy_shed_commands",
+            "Commands refused with OVERLOADED.",
+            self.shed_count.load(Relaxed),
+        );
         let eviction_count = threads.iter().map(|thread| thread.eviction_count).sum();
         report.add_counter(
             "proxy_evicted_connections",
@@ -118,6 +129,12 @@ impl ThreadMetrics {
     pub fn finish_request(&self, timing: Option<RequestTiming>) {
         if let Some(timing) = timing {
             self.answered_requests.borrow_mut().push(timing);
+        }
+    }
+
+    pub fn count_shed_commands(&self, count: u64) {
+        if let Some(shared) = &self.shared {
+            shared.shed_count.fetch_add(count, Relaxed);
         }
     }
 

@@ -224,6 +224,7 @@ impl SplitRequest {
             watches: Watches::parse_watches(&self.watches).expect("append_watch encoded the watches"),
             watch_version: self.watch_version.map(|version| version.0),
             batch: None,
+            flow: None,
             commands: &group.commands,
         });
         let (plan, mut results) = (self.into_merge_plan(true, protocol), PartResults::default());

@@ -4,7 +4,10 @@ use std::mem::take;
 use std::rc::Rc;
 use std::task::{Context, Poll};
 
-use rushkv_client::{BatchId, BatchSender, CallError, Cause, Client, Pipeline, ReplyAllowance, Request};
+use rushkv_admission::OVERLOADED_ERROR;
+use rushkv_client::{
+    BatchId, BatchSender, CallError, Cause, Client, Flow, Pipeline, ReplyAllowance, Request,
+};
 use rushkv_commands::{Command, CommandSpec};
 use rushkv_resp::{Protocol, ReplyWriter};
 use rushkv_types::Slot;
@@ -17,6 +20,8 @@ use super::multi_key::{MergePlan, PartResults, SplitRequest};
 use super::socket::Output;
 
 const MIN_BACKLOG_STEP_COUNT: usize = 256;
+/// The most shed commands that one step stands for. Their replies take memory only once it is the oldest.
+const MAX_SHED_RUN_LENGTH: u32 = 1024;
 
 /// What the result of a step is for.
 enum Purpose {
@@ -24,6 +29,8 @@ enum Purpose {
     Reply,
     /// It is one of several, which the plan of the last one merges.
     Part(Option<Box<MergePlan>>),
+    /// It stands for this many consecutive commands that have been shed.
+    Shed(u32),
 }
 
 /// Requests in the order of their arrival.
@@ -37,8 +44,11 @@ pub struct Requests {
     /// The memory of the merge plans in `pipeline`.
     plan_bytes: usize,
     pub failed_slots: FailedSlots,
-    /// Whether a write has started since the connection last cleared this.
+    /// Whether a write without `RKV.ONCE` has started since the connection last cleared this, and the same for a read.
     pub has_new_write: bool,
+    pub has_new_read: bool,
+    /// Whether the last command is an `RKV.ONCE`.
+    is_last_repeatable: bool,
 }
 
 impl Requests {
@@ -53,11 +63,22 @@ impl Requests {
             plan_bytes: 0,
             failed_slots: FailedSlots::default(),
             has_new_write: false,
+            has_new_read: false,
+            is_last_repeatable: false,
         }
     }
 
     pub fn is_empty(&self) -> bool {
         self.pipeline.get_step_count() == 0
+    }
+
+    pub fn get_step_count(&self) -> usize {
+        self.pipeline.get_step_count()
+    }
+
+    /// Returns whether the only unanswered command is one that a library may safely send again.
+    pub fn has_only_repeatable_write(&self) -> bool {
+        self.is_last_repeatable && self.get_step_count() == 1
     }
 
     /// Returns whether the requests have reached `max_step_count` or `max_bytes`, or their replies twice `max_bytes`.
@@ -95,8 +116,18 @@ impl Requests {
     #[inline(always)]
     pub fn push_command(&mut self, slot: Slot, command: Command<'_>, frame: &[u8]) {
         let timing = self.metrics.begin_request(command.spec, command.is_write());
-        self.has_new_write |= command.is_write();
+        self.is_last_repeatable = command.is_once();
+        self.has_new_write |= command.is_write() && !self.is_last_repeatable;
+        self.has_new_read |= !command.is_write();
         self.pipeline.push_step(slot, command.is_write(), frame, (Purpose::Reply, timing));
+    }
+
+    /// Adds a command that gets [`OVERLOADED_ERROR`].
+    pub fn push_shed_command(&mut self) {
+        match self.pipeline.get_last_token() {
+            Some((Purpose::Shed(count @ ..MAX_SHED_RUN_LENGTH), _)) => *count += 1,
+            _ => self.pipeline.push_reply(&[], (Purpose::Shed(1), None)),
+        }
     }
 
     /// Adds a request that the proxy has answered itself.
@@ -122,11 +153,18 @@ impl Requests {
     }
 
     /// See [`Pipeline::send_batches`].
-    pub fn send_batches(&mut self, client: &Client, protocol: Protocol, allowance: ReplyAllowance) -> bool {
+    pub fn send_batches(
+        &mut self,
+        client: &Client,
+        id: u64,
+        protocol: Protocol,
+        allowance: ReplyAllowance,
+    ) -> bool {
         self.pipeline.shrink_tables();
         let is_resp3 = protocol == Protocol::Resp3;
-        let has_memory = self.pipeline.send_batches(allowance, |request, id| {
-            client.submit_batch(Request { is_resp3, ..request }, id, &self.sender)
+        let has_memory = self.pipeline.send_batches(allowance, |request, batch| {
+            let flow = Some(Flow { id, call_count: self.sender.strong_count() - 1 });
+            client.submit_batch(Request { is_resp3, flow, ..request }, batch, &self.sender)
         });
         if !has_memory && client.reply_timeout.is_some_and(|timeout| timeout.is_zero()) {
             let error =
@@ -172,6 +210,11 @@ impl Requests {
                     let mut reply = Vec::new();
                     ReplyWriter::new(&mut reply, Protocol::Resp2).write_error(convert_call_error(*error));
                     output.adopt_reply(reply);
+                }
+                (&mut Purpose::Shed(count), _) => {
+                    self.metrics.count_shed_commands(count.into());
+                    output
+                        .adopt_reply(format!("-{OVERLOADED_ERROR}\r\n").into_bytes().repeat(count as usize));
                 }
                 (Purpose::Part(plan), result) => {
                     self.part_results

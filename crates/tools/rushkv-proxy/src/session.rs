@@ -103,9 +103,19 @@ impl Session {
 
     /// See [`rushkv_client::Pipeline::send_batches`].
     pub fn send_requests(&mut self, allowance: ReplyAllowance) -> bool {
-        self.client
-            .as_ref()
-            .is_none_or(|client| self.requests.send_batches(client, self.state.protocol, allowance))
+        self.client.as_ref().is_none_or(|client| {
+            self.requests.send_batches(client, self.state.id, self.state.protocol, allowance)
+        })
+    }
+
+    /// Refuses the request in `frame`, which has waited too long under overload, unless it must run. Returns whether it did.
+    pub fn shed_request(&mut self, frame: &[u8]) -> bool {
+        let is_shed = resolve_command(&split_arguments(frame)).is_ok_and(rushkv_server::is_sheddable);
+        if is_shed {
+            self.state.record_refusal();
+            self.requests.push_shed_command();
+        }
+        is_shed
     }
 
     /// Adds the request in `frame` to the pipeline, unless it is exclusive.

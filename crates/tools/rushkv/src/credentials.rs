@@ -9,6 +9,7 @@
 use std::collections::BTreeSet;
 use std::fs::{self, DirBuilder, File, OpenOptions};
 use std::io::Write;
+use std::num::NonZero;
 use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
@@ -56,7 +57,34 @@ pub enum CredentialsCommand {
         /// Limits the user to keys with this prefix. May be repeated.
         #[arg(long = "key-prefix", value_name = "PREFIX", value_parser = NonEmptyStringValueParser::new())]
         key_prefixes: Vec<String>,
+        #[command(flatten)]
+        limits: Limits,
     },
+    /// Replaces the limits of a user. One that is not given ends. Servers apply them when they reload the users.
+    SetLimits {
+        /// The directory made by `create`.
+        directory: PathBuf,
+        /// The user name.
+        name: String,
+        #[command(flatten)]
+        limits: Limits,
+    },
+}
+
+/// The limits of a user on each server.
+#[derive(Clone, Copy, Default, clap::Args)]
+pub struct Limits {
+    /// The most commands per second of the user on each server.
+    #[arg(long, value_name = "N")]
+    max_commands_per_second: Option<NonZero<u64>>,
+    /// The most bytes of requests and replies per second of the user on each server.
+    #[arg(long, value_name = "SIZE", value_parser = parse_byte_rate)]
+    max_bytes_per_second: Option<NonZero<u64>>,
+}
+
+fn parse_byte_rate(text: &str) -> Result<NonZero<u64>, String> {
+    let size = rushkv_cli_support::size::parse_size(text).map_err(|error| error.to_string())?;
+    NonZero::new(size).ok_or_else(|| "the size is 0, expected at least 1 byte".to_owned())
 }
 
 #[derive(Serialize, Deserialize)]
@@ -104,12 +132,44 @@ pub fn run_credentials(command: CredentialsCommand) -> anyhow::Result<()> {
             write_private_file(&node_directory, PEER_SECRET_FILE, &generate_secret())?;
             println!("servers and managers: --credentials {}", node_directory.display());
             let mut users = Vec::new();
-            add_user(&directory, &mut users, ADMIN_USER_NAME, UserRole::Admin, Vec::new())?;
-            add_user(&directory, &mut users, DEFAULT_USER_NAME, UserRole::ReadWrite, Vec::new())
+            add_user(
+                &directory,
+                &mut users,
+                ADMIN_USER_NAME,
+                UserRole::Admin,
+                Vec::new(),
+                Limits::default(),
+            )?;
+            add_user(
+                &directory,
+                &mut users,
+                DEFAULT_USER_NAME,
+                UserRole::ReadWrite,
+                Vec::new(),
+                Limits::default(),
+            )
         }
-        CredentialsCommand::AddUser { directory, name, role, key_prefixes } => {
+        CredentialsCommand::AddUser { directory, name, role, key_prefixes, limits } => {
             let _lock = lock_directory(&directory)?;
-            add_user(&directory, &mut read_users(&get_node_directory(&directory))?, &name, role, key_prefixes)
+            add_user(
+                &directory,
+                &mut read_users(&get_node_directory(&directory))?,
+                &name,
+                role,
+                key_prefixes,
+                limits,
+            )
+        }
+        CredentialsCommand::SetLimits { directory, name, limits } => {
+            let _lock = lock_directory(&directory)?;
+            let mut users = read_users(&get_node_directory(&directory))?;
+            let user = users
+                .iter_mut()
+                .find(|user| user.name == name)
+                .with_context(|| format!("user {name} does not exist"))?;
+            (user.max_commands_per_second, user.max_bytes_per_second) =
+                (limits.max_commands_per_second, limits.max_bytes_per_second);
+            write_users(&directory, users)
         }
     }
 }
@@ -174,6 +234,7 @@ fn add_user(
     name: &str,
     role: UserRole,
     key_prefixes: Vec<String>,
+    Limits { max_commands_per_second, max_bytes_per_second }: Limits,
 ) -> anyhow::Result<()> {
     ensure!(users.iter().all(|user| user.name != name), "user {name} already exists");
     let (node_directory, client_directory) =
@@ -189,11 +250,22 @@ fn add_user(
         )?;
     }
     let password_hash = PasswordHash::new(password.as_bytes(), generate_random_bytes());
-    users.push(User { name: name.to_owned(), password_hash, role, key_prefixes });
-    let file = UsersFile { version: USERS_FILE_VERSION, users: users.clone() };
-    write_private_file(&node_directory, USERS_FILE, &toml::to_string(&file)?)?;
+    users.push(User {
+        name: name.to_owned(),
+        password_hash,
+        role,
+        key_prefixes,
+        max_commands_per_second,
+        max_bytes_per_second,
+    });
+    write_users(directory, users.clone())?;
     println!("user {name}: --credentials {}", client_directory.display());
     Ok(())
+}
+
+fn write_users(directory: &Path, users: Vec<User>) -> anyhow::Result<()> {
+    let file = UsersFile { version: USERS_FILE_VERSION, users };
+    write_private_file(&get_node_directory(directory), USERS_FILE, &toml::to_string(&file)?)
 }
 
 /// Reads the users of a node directory. An empty list is an error, since it would disable authentication.

@@ -163,6 +163,16 @@ impl Client {
         self.driver.lock_core().estimate_time_before_jump(self.driver.read_clock(), duration)
     }
 
+    /// See [`crate::ClientCore::get_queue_state`].
+    pub fn get_queue_state(&self) -> crate::QueueState {
+        self.driver.lock_core().get_queue_state(self.driver.read_clock())
+    }
+
+    /// See [`crate::ClientCore::record_progress`].
+    pub fn record_progress(&self, flow_id: u64) {
+        self.driver.lock_core().record_progress(self.driver.read_clock(), flow_id)
+    }
+
     /// Returns the counts of events.
     pub fn get_counters(&self) -> ClientCounters {
         self.driver.lock_core().get_counters()

@@ -150,6 +150,11 @@ impl<Token> Pipeline<Token> {
         self.steps.push_finished_step(reply, token);
     }
 
+    /// Returns the token of the step that was added last, unless its result has been removed.
+    pub fn get_last_token(&mut self) -> Option<&mut Token> {
+        self.steps.get_last_token()
+    }
+
     /// Passes the oldest steps to `receive` and removes them, as far as they are finished.
     #[inline(always)]
     pub fn drain_results(&mut self, receive: impl FnMut(&mut Token, StepResult<'_>)) {

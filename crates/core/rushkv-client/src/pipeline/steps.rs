@@ -66,6 +66,10 @@ impl<Token> Steps<Token> {
         self.entries.len()
     }
 
+    pub fn get_last_token(&mut self) -> Option<&mut Token> {
+        self.entries.back_mut().map(|step| &mut step.token)
+    }
+
     pub fn has_failed_steps(&self) -> bool {
         !self.errors.is_empty()
     }

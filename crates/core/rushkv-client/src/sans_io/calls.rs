@@ -85,8 +85,9 @@ pub(super) struct CallState {
     pub route_epoch: Epoch,
     pub retry_count: u32,
     pub deadline: Instant,
-    /// The number of calls that were submitted before this one.
+    /// The number of calls that were submitted before this one, without the unfinished ones of other flows.
     pub submission_index: u64,
+    pub flow_id: Option<u64>,
     /// Assigned when a write is first routed.
     pub envelope: Option<Envelope>,
     /// Differs from [`ReadMode::Primary`] while `server` is a backup.
@@ -195,6 +196,10 @@ impl<Token> CallTable<Token> {
         deadline: Instant,
         owner: Owner<Token>,
     ) -> CallIndex {
+        // A batch must not pass its predecessor.
+        let flow = request.flow.filter(|_| request.batch.is_none_or(|batch| batch.predecessor.is_none()));
+        let passed_count = flow
+            .map_or(0, |flow| (self.entries.len() - self.free_indexes.len()).saturating_sub(flow.call_count));
         self.internal_count += usize::from(!matches!(owner, Owner::Caller(_)));
         let index = self.free_indexes.pop().unwrap_or_else(|| {
             let (call, sharing_tokens) = Default::default();
@@ -227,7 +232,8 @@ impl<Token> CallTable<Token> {
                 || !request.watches.as_bytes().is_empty()
                 || request.watch_version.is_some(),
             deadline,
-            submission_index: self.submission_count,
+            submission_index: self.submission_count - passed_count as u64,
+            flow_id: request.flow.map(|flow| flow.id),
             ..CallState::default()
         };
         self.submission_count += 1;
@@ -246,6 +252,7 @@ impl<Token> CallTable<Token> {
     /// Adds a read that finishes with the one at `index`.
     pub fn share_call(&mut self, index: CallIndex, token: Token) {
         self.entries[index as usize].sharing_tokens.push(token);
+        self.entries[index as usize].call.flow_id = None;
         self.sharing_count += 1;
     }
 

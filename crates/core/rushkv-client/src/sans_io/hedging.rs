@@ -109,7 +109,7 @@ impl<Token> ClientCore<Token> {
         } else if link.is_silent
             || (age >= delay * RESPONSIVE_DELAY_FACTOR
                 && read_mode != ReadMode::Hedge
-                && !link.admission.is_late())
+                && !link.load.is_saturated())
         {
             self.send_hedge(now, index);
         }

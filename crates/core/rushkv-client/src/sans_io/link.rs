@@ -7,7 +7,7 @@ use rushkv_resp::native::{self, Tag};
 use rushkv_types::driver::ConnectionId;
 use rushkv_types::{Address, Duration, Instant, Random};
 
-use super::admission::AdmissionControl;
+use super::admission::ServerLoad;
 use super::pacing::SendPacer;
 use super::window::SendWindow;
 use super::{ServerIndex, Transport, draw_backoff};
@@ -72,7 +72,7 @@ pub(super) struct Link {
     output_offset: usize,
     pub pacer: SendPacer,
     pub window: SendWindow,
-    pub admission: AdmissionControl,
+    pub load: ServerLoad,
     pub reconnect_at: Instant,
     pub failure_count: u32,
     timeout_count: u32,
@@ -112,7 +112,7 @@ impl Link {
             && now >= self.avoided_until[usize::from(is_hedge)]
             && self.queue.is_empty()
             && self.can_send()
-            && !(is_hedge && self.sent_count > 0 && self.admission.is_late())
+            && !(is_hedge && self.sent_count > 0 && self.load.is_saturated())
     }
 
     /// Asks for a connection although no call is queued. Returns whether the link needs a flush for that.
@@ -140,7 +140,21 @@ impl Link {
     }
 
     fn is_window_open(&self) -> bool {
-        self.window.is_open(self.sent_count, self.admission.get_recent_reply_count())
+        self.count_window_calls() < self.window.get_size()
+    }
+
+    /// Under overload, the calls that the server has read count too, because it may hold them for its storage.
+    #[inline]
+    fn count_window_calls(&self) -> u64 {
+        let sent_count = u64::from(self.sent_count);
+        if self.load.is_shedding { sent_count } else { sent_count.min(self.window.count_unread_calls()) }
+    }
+
+    /// Adapts the window to the reports of the server.
+    #[inline]
+    pub fn resize_window(&mut self, now: Instant) {
+        let max_size = self.load.update_limit(self.count_window_calls(), now);
+        self.window.max_size = Some(max_size);
     }
 
     /// Appends a ping if queued calls wait for the window, and no pong is expected that would open it.

@@ -59,7 +59,7 @@ use rushkv_types::{
 };
 
 pub use self::abandonment::WriteId;
-use self::admission::{Backlog, PeakCapacity};
+pub use self::admission::QueueState;
 use self::calls::{CallIndex, CallState, CallTable, LARGE_CALL_BYTES, Owner, Phase};
 use self::fences::Fences;
 use self::hedge_policy::HedgePolicy;
@@ -113,7 +113,10 @@ pub struct Request<'a> {
     /// Selects RESP3 rather than RESP2 for the reply.
     pub is_resp3: bool,
     /// Replaces the value of [`ClientSettings::reply_timeout`], if that is present, and also applies it to a read.
+    /// [`Duration::MAX`] exempts the call.
     pub reply_timeout: Option<Duration>,
+    /// Present if the call belongs to one of several pipelines that share the client.
+    pub flow: Option<Flow>,
     /// The versions that a transaction requires.
     pub watches: Watches<'a>,
     /// A committed version of the partition. A watch of an absent key fails if the key was deleted after it.
@@ -122,6 +125,15 @@ pub struct Request<'a> {
     pub batch: Option<Batch>,
     /// RESP arrays, with `MULTI` and `EXEC` only in a batch.
     pub commands: &'a [u8],
+}
+
+/// The pipeline of a call. Pipelines take turns in the queue of a server.
+#[derive(Clone, Copy, Debug)]
+pub struct Flow {
+    /// Identifies it for [`ClientCore::record_progress`].
+    pub id: u64,
+    /// The number of its other unfinished calls.
+    pub call_count: usize,
 }
 
 /// The final reply to a call. It may be a RESP error such as `WRONGTYPE`.
@@ -200,7 +212,10 @@ pub struct ClientCore<Token> {
     hedge_schedule: HedgeSchedule,
     hint_schedule: HintSchedule,
     links: Vec<Link>,
-    peak_capacity: PeakCapacity,
+    /// The longest recent queue for a server with a backlog, and when it was observed.
+    longest_queue: (QueueState, Instant),
+    /// The most unfinished calls since the last tick. That of a caller with a fixed concurrency is constant.
+    peak_call_count: usize,
     server_indexes: BTreeMap<Address, ServerIndex>,
     /// The servers that count as route sources, oldest first.
     subscriptions: Vec<ServerIndex>,
@@ -242,7 +257,8 @@ impl<Token> ClientCore<Token> {
             hedge_schedule: HedgeSchedule::default(),
             hint_schedule: HintSchedule::default(),
             links: Vec::new(),
-            peak_capacity: PeakCapacity::default(),
+            longest_queue: Default::default(),
+            peak_call_count: 0,
             server_indexes: BTreeMap::new(),
             subscriptions: Vec::new(),
             dirty_servers: Vec::new(),
@@ -297,7 +313,8 @@ impl<Token> ClientCore<Token> {
             return Err((token, CallError::NotApplied(Cause::QueueFull)));
         }
         let reply_timeout = (self.settings.reply_timeout)
-            .and_then(|timeout| request.reply_timeout.or(request.is_write.then_some(timeout)));
+            .and_then(|timeout| request.reply_timeout.or(request.is_write.then_some(timeout)))
+            .filter(|&timeout| timeout < Duration::MAX);
         let request = Request { reply_timeout, ..request };
         let is_fenced = self.is_fenced(request.slot, request.commands);
         let hash =
@@ -307,10 +324,6 @@ impl<Token> ClientCore<Token> {
             self.calls.share_call(index, token);
             return Ok(None);
         }
-        if !self.admit_call(now, request.slot) {
-            self.counters.shed_count += 1;
-            return Err((token, CallError::NotApplied(Cause::Overloaded)));
-        }
         let index = self.calls.insert_call(&request, now + self.settings.call_timeout, Owner::Caller(token));
         if is_fenced {
             self.hold_fenced_call(index);
@@ -318,6 +331,10 @@ impl<Token> ClientCore<Token> {
         self.next_tick_at = self.next_tick_at.min(now + timers::BUSY_TICK_INTERVAL);
         if is_fenced || self.calls.get_call(index).needs_primary || !self.try_backup_read(now, index) {
             self.route_call(index);
+        }
+        if let CallState { phase: Phase::Queued | Phase::Sent(_), server, .. } = *self.calls.get_call(index) {
+            self.links[server as usize].load.detector.record_arrival(1);
+            self.peak_call_count = self.peak_call_count.max(self.calls.get_call_count());
         }
         if let Some(hash) = hash {
             self.recent_reads.record_read(hash, self.calls.get_tag(index));
@@ -391,20 +408,6 @@ impl<Token> ClientCore<Token> {
     #[inline]
     fn get_submission_time(&self, call: &CallState) -> Instant {
         Instant::ZERO + (call.deadline - (Instant::ZERO + self.settings.call_timeout))
-    }
-
-    fn count_unserved_calls(&self) -> u64 {
-        self.calls.get_call_count() as u64 + self.counters.shed_count
-    }
-
-    /// Returns false if the primary of `slot` is overloaded, and its backlog is at the limit.
-    fn admit_call(&mut self, now: Instant, slot: Slot) -> bool {
-        let client_count = self.count_unserved_calls();
-        let route =
-            self.partitions.get(self.get_partition_index(slot)).filter(|state| state.epoch > Epoch::NONE);
-        let Some(link) = route.map(|state| &mut self.links[state.server as usize]) else { return true };
-        let backlog = Backlog { server_count: link.get_backlog_count(), client_count };
-        link.admission.admit_call(now, backlog, self.settings.max_queue_delay)
     }
 
     /// Sends or queues a call that has no attempt in progress, if its partition has a route.

@@ -137,6 +137,9 @@ impl<Token> ClientCore<Token> {
                         link.delay_spread_reads(now, now - link.last_progress_at);
                     }
                 }
+                ServerFrame::Load { is_degraded } => {
+                    self.links[server as usize].load.record_report(is_degraded, now)
+                }
                 ServerFrame::Pong(wall_time, version) => {
                     self.feature_version = self.feature_version.max(version);
                     self.links[server as usize].window.record_pong();
@@ -256,9 +259,9 @@ impl<Token> ClientCore<Token> {
         } else {
             *self.get_next_retry_time(index) = None;
         }
-        let (client_count, max_delay) = (self.count_unserved_calls(), self.settings.max_queue_delay);
-        let admission = &mut self.links[server as usize].admission;
-        admission.record_reply(now, latency, client_count, &mut self.peak_capacity, max_delay);
+        let link = &mut self.links[server as usize];
+        link.window.record_reply(now);
+        link.load.detector.record_service(1);
         self.complete_call(index, Ok(CallReply { bytes: reply, version: version.0, server }), complete);
     }
 

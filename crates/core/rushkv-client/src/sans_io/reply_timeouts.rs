@@ -1,5 +1,7 @@
 //! Fails calls at their [`super::Request::reply_timeout`], for callers that would otherwise send them again.
 
+use std::collections::BTreeMap;
+
 use rushkv_resp::native::DOUBTFUL_EXPIRY_REASON;
 use rushkv_types::{Duration, Instant};
 
@@ -15,9 +17,16 @@ pub(super) struct ReplyTimeouts {
     checked_at: Instant,
     /// The end of the latest freeze of this client.
     resumed_at: Instant,
+    /// The flows that have advanced within the reply timeout, and when.
+    progress_times: BTreeMap<u64, Instant>,
 }
 
 impl<Token> ClientCore<Token> {
+    /// Restarts the reply timeout of the calls of the flow `id`, whose own caller has just got a reply.
+    pub fn record_progress(&mut self, now: Instant, id: u64) {
+        self.reply_timeouts.progress_times.insert(id, now);
+    }
+
     /// Fails the calls whose reply timeout has elapsed.
     pub(super) fn check_reply_timeouts(
         &mut self,
@@ -28,7 +37,9 @@ impl<Token> ClientCore<Token> {
         if now - std::mem::replace(&mut timeouts.checked_at, now) >= MIN_REPLY_TIMEOUT {
             timeouts.resumed_at = now;
         }
-        if self.settings.reply_timeout.is_none() || now - timeouts.resumed_at < MIN_REPLY_TIMEOUT {
+        let timeout = self.settings.reply_timeout;
+        timeouts.progress_times.retain(|_, time| timeout.is_some_and(|timeout| now - *time < timeout));
+        if timeout.is_none() || now - timeouts.resumed_at < MIN_REPLY_TIMEOUT {
             return;
         }
         let mut cursor = self.calls.get_oldest_call();
@@ -39,7 +50,9 @@ impl<Token> ClientCore<Token> {
             if age < MIN_REPLY_TIMEOUT {
                 break;
             }
-            if call.reply_timeout.is_some_and(|timeout| age >= timeout) {
+            if call.reply_timeout.is_some_and(|timeout| age >= timeout)
+                && !call.flow_id.is_some_and(|id| self.reply_timeouts.progress_times.contains_key(&id))
+            {
                 self.expire_call(index, complete);
             }
         }

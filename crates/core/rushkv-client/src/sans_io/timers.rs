@@ -29,7 +29,6 @@ impl<Token> ClientCore<Token> {
         self.expire_calls(now, complete);
         let is_tick = now >= self.next_tick_at;
         if is_tick {
-            self.shed_queued_calls(complete);
             self.check_reply_timeouts(now, complete);
         }
         self.fail_abandoned_calls(complete);
@@ -58,6 +57,7 @@ impl<Token> ClientCore<Token> {
             self.flush_link(now, server, transport);
         }
         while let Some(server) = self.dirty_servers.pop() {
+            self.shed_queued_calls(now, server, complete);
             match self.links[server as usize].get_flush_time() {
                 flush_time if flush_time > now => self.flush_timers.push(Reverse((flush_time, server))),
                 _ => self.flush_link(now, server, transport),
@@ -90,28 +90,9 @@ impl<Token> ClientCore<Token> {
             _ if call.is_fenced => "the outcome of an earlier write in its slot is unknown".to_owned(),
             _ => self.get_last_obstacle().to_owned(),
         };
+        let is_early = call.reply_timeout.is_some();
+        let description = if is_early { format!("{description} (see --reply-timeout)") } else { description };
         self.fail_call(index, Cause::TimedOut(description), complete);
-    }
-
-    /// Fails the oldest of the calls that were queued while an overload was being proven.
-    fn shed_queued_calls(&mut self, complete: &mut impl FnMut(Token, CallResult<'_>)) {
-        for server in 0..self.links.len() {
-            let Some(limit) = self.links[server].admission.call_limit else { continue };
-            let mut uncertain_entries = Vec::new();
-            while self.links[server].queue.len() as u64 > limit
-                && let Some(entry @ Reverse((_, tag))) = self.links[server].queue.pop()
-            {
-                match self.calls.find_call(tag) {
-                    Some(index) if self.calls.get_call(index).is_uncertain => uncertain_entries.push(entry),
-                    Some(index) => {
-                        self.counters.shed_count += 1 + self.calls.count_sharing_reads(index) as u64;
-                        self.fail_call(index, Cause::Overloaded, complete);
-                    }
-                    None => {}
-                }
-            }
-            self.links[server].queue.extend(uncertain_entries);
-        }
     }
 
     /// Restarts every call whose primary has changed or whose connection is gone.
@@ -149,8 +130,10 @@ impl<Token> ClientCore<Token> {
             || self.partitions.is_empty();
         self.next_tick_at = now + if is_busy { BUSY_TICK_INTERVAL } else { IDLE_TICK_INTERVAL };
         self.maintain_subscriptions(now);
+        let peak_call_count = std::mem::replace(&mut self.peak_call_count, self.calls.get_call_count());
         for server in 0..self.links.len() as ServerIndex {
             let link = &mut self.links[server as usize];
+            link.load.update_state(link.get_backlog_count(), peak_call_count as u64, now);
             while link.queue.peek().is_some_and(|&Reverse((_, tag))| self.calls.find_call(tag).is_none()) {
                 link.queue.pop();
             }
@@ -218,6 +201,7 @@ impl<Token> ClientCore<Token> {
     fn flush_link(&mut self, now: Instant, server: ServerIndex, transport: &mut impl Transport) {
         let link = &mut self.links[server as usize];
         link.is_dirty = false;
+        link.resize_window(now);
         if link.needs_connection() {
             if now < link.reconnect_at {
                 self.next_tick_at = self.next_tick_at.min(link.reconnect_at);

@@ -7,6 +7,10 @@
 
 use std::collections::VecDeque;
 
+use rushkv_types::{Duration, Instant};
+
+/// The replies of about this time count as recent.
+const REPLY_PERIOD: Duration = Duration::from_millis(250);
 /// Added to the number of recent replies, which gives the size of the window.
 const MIN_CALL_COUNT: u64 = 256;
 
@@ -18,13 +22,32 @@ pub(super) struct SendWindow {
     read_count: u64,
     /// The `written_count` at each unanswered ping.
     ping_positions: VecDeque<u64>,
+    /// The replies of the previous period, which ends with the first reply after [`REPLY_PERIOD`], and of the current one.
+    reply_counts: [u64; 2],
+    period_started_at: Instant,
+    /// The limit that follows from the load of the server.
+    pub max_size: Option<u64>,
 }
 
 impl SendWindow {
-    /// Returns whether another call may be written while `sent_count` are unanswered.
     #[inline]
-    pub fn is_open(&self, sent_count: u32, recent_reply_count: u64) -> bool {
-        (self.written_count - self.read_count).min(sent_count.into()) < MIN_CALL_COUNT + recent_reply_count
+    pub fn get_size(&self) -> u64 {
+        (MIN_CALL_COUNT + self.reply_counts[0].max(self.reply_counts[1]))
+            .min(self.max_size.unwrap_or(u64::MAX))
+    }
+
+    /// Returns the number of calls that no answered ping follows.
+    #[inline]
+    pub fn count_unread_calls(&self) -> u64 {
+        self.written_count - self.read_count
+    }
+
+    #[inline]
+    pub fn record_reply(&mut self, now: Instant) {
+        self.reply_counts[1] += 1;
+        if now - self.period_started_at >= REPLY_PERIOD {
+            (self.reply_counts, self.period_started_at) = ([self.reply_counts[1], 0], now);
+        }
     }
 
     pub fn has_unanswered_ping(&self) -> bool {

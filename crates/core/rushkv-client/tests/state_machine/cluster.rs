@@ -33,7 +33,7 @@ pub struct Server {
     pub is_isolated: bool,
     /// It reads the calls for this partition, and never answers them.
     pub held_partition: Option<usize>,
-    /// It reads one frame per connection and millisecond.
+    /// It reads one frame per connection and millisecond, and reports any backlog.
     pub is_slow: bool,
     /// It executes the frames of one millisecond in reverse order.
     pub reverses_frames: bool,
@@ -262,6 +262,9 @@ impl Cluster {
         {
             frames.push(frame);
             offset += size;
+        }
+        if self.servers[server_index].is_slow && connection.is_native && offset < connection.input.len() {
+            native::write_load(&mut output, false);
         }
         if self.servers[server_index].reverses_frames {
             frames.reverse();

@@ -304,8 +304,7 @@ fn wrong_password_fails_calls_at_once() {
 #[test]
 fn calls_for_an_overloaded_server_are_shed_and_not_applied() {
     let mut cluster = Cluster::start_connected();
-    // The connection delivers about one reply per millisecond.
-    cluster.network.max_chunk_bytes = 28;
+    cluster.servers[1].is_slow = true;
     let first_call = cluster.results.len();
     for _ in 0..5_000 {
         (0..3).for_each(|_| _ = cluster.submit_call(1, true));
@@ -314,13 +313,28 @@ fn calls_for_an_overloaded_server_are_shed_and_not_applied() {
     let unaffected_call = cluster.submit_call(2, true);
     cluster.advance_time(10);
     assert_reply(&cluster, unaffected_call, ":1");
-    cluster.network.max_chunk_bytes = usize::MAX;
-    cluster.advance_time(1_000);
+    cluster.advance_time(100);
+    assert_eq!(cluster.client.get_call_count(), 0, "the backlog has outlasted the overload");
     let shed_result = Some(Err(CallError::NotApplied(Cause::Overloaded)));
     let results = &cluster.results[first_call..unaffected_call];
     let shed_count = results.iter().filter(|&result| *result == shed_result).count();
     assert!(shed_count > 5_000, "only {shed_count} calls were shed");
     assert_eq!(cluster.partitions[1].log.len(), results.len() - shed_count);
+}
+
+#[test]
+fn burst_and_fixed_concurrency_at_a_saturated_server_are_not_shed() {
+    let mut cluster = Cluster::start_connected();
+    cluster.servers[1].is_slow = true;
+    let first_call = cluster.results.len();
+    for time_ms in 0..6_000 {
+        // The calls collect at the slow server.
+        for index in cluster.client.get_call_count()..if time_ms < 4_000 { 1_000 } else { 0 } {
+            cluster.submit_call(if index % 30 == 0 { 1 } else { 2 }, true);
+        }
+        cluster.advance_time(1);
+    }
+    assert!(cluster.results[first_call..].iter().all(|result| matches!(result, Some(Ok(_)))));
 }
 
 #[test]

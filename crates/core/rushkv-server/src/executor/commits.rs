@@ -157,7 +157,7 @@ impl Server {
         };
         if let Some(connection) = self.clients.modify_connection(reply.origin.connection) {
             connection.uncommitted_reply_bytes += reply.get_memory_bytes();
-            if !reply.is_read {
+            if request.is_unrepeatable() {
                 connection.resend_risk.record_write();
             }
         }

@@ -174,6 +174,13 @@ impl<'a> Request<'a> {
         self.header.operation == Operation::Command && self.commands[0].get_blocking_condition().is_some()
     }
 
+    /// Returns whether the request would change the data again if its library repeated it.
+    #[inline]
+    pub(crate) fn is_unrepeatable(&self) -> bool {
+        self.header.operation == Operation::Clear
+            || self.commands.iter().any(|command| command.is_write() && !command.is_once())
+    }
+
     pub(crate) fn is_write(&self) -> bool {
         self.commands.iter().any(|command| command.is_write())
     }

@@ -495,7 +495,7 @@ impl Server {
         }
         request.commands.iter().for_each(|&command| self.scripts.remember_script(command));
         parked.yield_to_lighter_connections(connection.parked_bytes, self.settings.reply_timeout);
-        if parked.is_write {
+        if request.is_unrepeatable() {
             connection.resend_risk.record_write();
         }
         connection.parked_count += 1;
@@ -686,12 +686,10 @@ impl Server {
             && !self.decline_read(host, request.header.origin, DeclineReason::Overloaded)
         {
             host.count_event("server_hold_timeout");
-            self.refuse_request(
-                host,
-                request.header.origin,
-                request.header.partition,
-                wait.describe_reason(),
-            );
+            let is_overdue = request.is_overdue(&self.reply_timeouts, &self.clients);
+            let reason =
+                [wait.describe_reason(), if is_overdue { ", and --reply-timeout has elapsed" } else { "" }];
+            self.refuse_request(host, request.header.origin, request.header.partition, &reason.concat());
         }
         self.release_request(request);
     }

@@ -15,6 +15,7 @@ use rushkv_session::{ConnectionMemory, MEMORY_WAIT_TIMEOUT, PIPELINE_INPUT_BYTES
 use rushkv_types::driver::{ConnectionId, Host};
 use rushkv_types::{Duration, Instant, LARGE_OUTPUT_BYTES};
 
+use crate::admission::scheduler::Scheduler;
 use crate::compat::late_writes::MIN_FREEZE_DURATION;
 use crate::frontend::connection::{Admission, Barrier, Connection, ConnectionLimits, Identity};
 use crate::{HashMap, ServerSettings, create_hash_map};
@@ -50,10 +51,7 @@ pub(crate) struct Clients {
     dirty: Vec<ConnectionId>,
     /// The connections whose output the last flush cut off at [`MAX_WRITE_BYTES_PER_TURN`].
     unflushed: Vec<ConnectionId>,
-    /// The connections with executable input, in round-robin order.
-    scheduled: VecDeque<ConnectionId>,
-    /// The same for [`Connection::has_short_input`]. These connections get the first half of each turn.
-    short_scheduled: VecDeque<ConnectionId>,
+    pub scheduler: Scheduler,
     /// The native connections that receive route changes.
     pub subscribers: BTreeSet<ConnectionId>,
     /// The unauthenticated connections, ordered by [`Connection::unauthenticated_since`].
@@ -91,8 +89,7 @@ impl Clients {
             }),
             dirty: Vec::new(),
             unflushed: Vec::new(),
-            scheduled: VecDeque::new(),
-            short_scheduled: VecDeque::new(),
+            scheduler: Scheduler::new(&settings.users),
             subscribers: BTreeSet::new(),
             unauthenticated: BTreeSet::new(),
             unauthenticated_bytes: 0,
@@ -268,37 +265,26 @@ impl Clients {
         }
     }
 
-    /// Appends a connection with a backlog to the round-robin queue, unless it is there or cannot execute.
+    /// Queues a connection with a backlog for its next round, unless it cannot execute.
     pub(crate) fn schedule_connection(&mut self, id: ConnectionId) {
         let Some(connection) = self.connections.get_mut(&id) else { return };
-        if connection.has_backlog && !connection.is_scheduled && connection.can_execute(self.limits) {
-            connection.is_scheduled = true;
-            let queue =
-                if connection.has_short_input { &mut self.short_scheduled } else { &mut self.scheduled };
-            queue.push_back(id);
+        if connection.has_backlog && connection.can_execute(self.limits) {
+            self.scheduler.schedule_connection(id, connection);
         }
     }
 
-    /// Removes the next connection from the round-robin queue.
-    pub(crate) fn pop_scheduled(&mut self) -> Option<ConnectionId> {
-        let id = self.scheduled.pop_front().or_else(|| self.short_scheduled.pop_front());
-        id.inspect(|&id| self.mark_unscheduled(id))
-    }
-
-    /// Removes the next connection that has short input from its queue.
-    pub(crate) fn pop_short_scheduled(&mut self) -> Option<ConnectionId> {
-        self.short_scheduled.pop_front().inspect(|&id| self.mark_unscheduled(id))
-    }
-
-    fn mark_unscheduled(&mut self, id: ConnectionId) {
-        if let Some(connection) = self.connections.get_mut(&id) {
-            connection.is_scheduled = false;
-        }
+    /// Returns the connection `id` together with the scheduler. Unlike [`Self::modify_connection`], it causes no flush.
+    #[inline]
+    pub(crate) fn get_scheduled_connection(
+        &mut self,
+        id: ConnectionId,
+    ) -> Option<(&mut Connection, &mut Scheduler)> {
+        Some((self.connections.get_mut(&id)?, &mut self.scheduler))
     }
 
     #[inline]
     pub(crate) fn has_scheduled(&self) -> bool {
-        !self.scheduled.is_empty() || !self.short_scheduled.is_empty()
+        self.scheduler.has_scheduled()
     }
 
     /// Writes the output of every modified connection, and applies the limits. Calls `wake_output_waiters`
@@ -374,7 +360,7 @@ impl Clients {
                 connection.admission = Admission::Granted;
                 // Growing by doubling would copy a large value, and fault in its pages, twice.
                 connection.input.reserve(MAX_VALUE_BYTES);
-                self.apply_input_limits(host, id);
+                self.apply_input_limits(host, id, now);
             }
         }
         if !self.has_spare_memory() && (has_waiting_replies || !self.admission_queue.is_empty()) {
@@ -383,7 +369,7 @@ impl Clients {
     }
 
     /// Pauses or resumes the open connection `id` according to its input, and updates its charge.
-    fn apply_input_limits(&mut self, host: &mut dyn Host, id: ConnectionId) {
+    fn apply_input_limits(&mut self, host: &mut dyn Host, id: ConnectionId, now: Instant) {
         let (has_spare_memory, can_read_ahead) =
             (self.has_spare_memory(), self.memory.get_pressure() == Pressure::Low);
         let connection = self.connections.get_mut(&id).expect("the connection is open");
@@ -401,6 +387,8 @@ impl Clients {
             || (connection.is_stalled || is_behind_blocking_command) && can_read_ahead
         {
             PIPELINE_INPUT_BYTES
+        } else if can_read_ahead {
+            PAUSE_INPUT_BYTES.max(connection.schedule.input.get_read_ahead_bytes(now))
         } else {
             PAUSE_INPUT_BYTES
         };
@@ -437,6 +425,9 @@ impl Clients {
     fn flush_connection(&mut self, host: &mut dyn Host, id: ConnectionId, now: Instant) -> bool {
         let Some(connection) = self.connections.get_mut(&id) else { return false };
         connection.is_dirty = false;
+        if connection.is_native {
+            self.scheduler.report_load(connection, now);
+        }
         let mut written_bytes = 0;
         while !connection.is_write_blocked && connection.output.get_sendable_bytes() > 0 {
             if written_bytes == MAX_WRITE_BYTES_PER_TURN {
@@ -458,6 +449,7 @@ impl Clients {
             written_bytes += accepted_bytes;
         }
         self.output_bytes += written_bytes as u64;
+        self.scheduler.accounts.get_account(connection.identity).record_output(written_bytes, now);
         let unsent_bytes = connection.output.get_sendable_bytes();
         let is_drained = unsent_bytes == 0 && connection.output.get_reservation_count() == 0;
         connection.reply_times.record_flush(!is_drained || connection.has_backlog, now);
@@ -481,7 +473,7 @@ impl Clients {
         }
         let has_room = written_bytes > 0 && unsent_bytes < self.limits.output_bytes;
         let should_wake = has_room && std::mem::take(&mut connection.has_output_waiters);
-        self.apply_input_limits(host, id);
+        self.apply_input_limits(host, id, now);
         should_wake
     }
 

@@ -5,6 +5,7 @@ use rushkv_resp::limits::{MAX_REQUEST_BYTES, MAX_VALUE_BYTES};
 use rushkv_session::{ResendRisk, Session, get_max_request_bytes};
 use rushkv_types::Instant;
 
+use crate::admission::scheduler::ConnectionSchedule;
 use crate::compat::abandoned_pops::PopState;
 use crate::compat::input_ages::InputAges;
 use crate::compat::keyspace_scope::Assignment;
@@ -89,8 +90,7 @@ pub(crate) struct Connection {
     pub input_offset: usize,
     /// Whether `input` may hold complete requests, as opposed to a part of one.
     pub has_backlog: bool,
-    /// Whether the backlog is small, and has not had its first round.
-    pub has_short_input: bool,
+    pub schedule: ConnectionSchedule,
     pub admission: Admission,
     pub output: ReplyQueue,
     pub session: Session<WatchState>,
@@ -135,8 +135,6 @@ pub(crate) struct Connection {
     pub unauthenticated_since: Option<Instant>,
     /// Whether the connection is in the list of connections to flush.
     pub is_dirty: bool,
-    /// Whether the connection is in the queue of connections with executable input.
-    pub is_scheduled: bool,
     /// The connection's share of the total memory, as of its last flush.
     pub charged_bytes: usize,
     pub pops: PopState,

@@ -6,25 +6,23 @@
 use std::ops::ControlFlow::{self, Break, Continue};
 use std::sync::Arc;
 
+use rushkv_admission::OVERLOADED_ERROR;
 use rushkv_commands::{Command, SharedBuffer, is_transaction_delimiter, resolve_command};
 use rushkv_resp::native::{self, ClientFrame};
 use rushkv_resp::{ParsedRequest, Protocol, encode_request, split_arguments};
 use rushkv_types::driver::{ConnectionId, Host};
-use rushkv_types::{PartitionId, Version};
+use rushkv_types::{Instant, PartitionId, Version};
 
 use crate::Server;
+use crate::admission::scheduler::{Round, is_sheddable};
 use crate::executor::execution::Submission;
 use crate::executor::request::{Destination, Operation, Origin, visit_commands};
 use crate::frontend::connection::{Barrier, Connection, Identity};
 use crate::frontend::local::{CommandResult, needs_earlier_replies, needs_map};
 use crate::server::Phase;
 
-/// The number of requests that one connection executes while other connections wait for their share.
-const REQUESTS_PER_ROUND: usize = 128;
-/// The same limit for the size of the replies of its reads.
-const REPLY_BYTES_PER_ROUND: usize = 64 << 10;
-/// The size up to which the input of a connection without a backlog precedes the backlogs of others.
-const SHORT_INPUT_BYTES: usize = 1 << 10;
+/// This many shed commands count as one request toward the budget of a turn.
+const SHED_COMMANDS_PER_CHARGE: u64 = 32;
 /// A parked request keeps an input buffer of this size instead of a copy. A smaller one would be mostly spare capacity.
 const MIN_SHARED_INPUT_BYTES: usize = 2 << 20;
 /// A native client gets a frame for each part of this size of an incomplete call, because its ping waits behind that call.
@@ -79,7 +77,6 @@ impl Server {
             let Some(connection) = self.clients.modify_connection(id) else { return };
             connection.input.extend_from_slice(&bytes[consumed_bytes..]);
             connection.has_backlog = stop == Stop::Blocked;
-            connection.has_short_input = false;
             connection.input_ages.add_bytes(bytes.len() - consumed_bytes, arrived_at, now);
             connection.input_ages.stalled_since = connection.has_backlog.then_some(now);
         } else {
@@ -89,8 +86,10 @@ impl Server {
             connection.append_input(bytes);
             connection.input_ages.add_bytes(bytes.len(), arrived_at, now);
             connection.input_ages.stalled_since.get_or_insert(now);
-            connection.has_short_input =
-                !connection.has_backlog && connection.input.len() <= SHORT_INPUT_BYTES;
+            connection
+                .schedule
+                .input
+                .record_input(connection.input.len() - connection.input_offset, self.now);
             connection.has_backlog = true;
             if reports_progress {
                 self.send_routes(id, []);
@@ -102,32 +101,10 @@ impl Server {
         self.clients.schedule_connection(id);
     }
 
-    /// Gives each woken request and each connection with a backlog its share, until the turn's budget ends.
-    pub(crate) fn run_scheduled_connections(&mut self, host: &mut dyn Host) {
-        self.resume_woken_share(host);
-        let start = self.turn;
-        while self.has_turn_budget()
-            && self.has_half_budget(start)
-            && let Some(id) = self.clients.pop_short_scheduled()
-        {
-            self.execute_buffered_input(host, id);
-            self.clients.schedule_connection(id);
-        }
-        while self.has_turn_budget()
-            && let Some(id) = self.clients.pop_scheduled()
-        {
-            self.execute_buffered_input(host, id);
-            self.clients.schedule_connection(id);
-        }
-        while self.waiting.has_woken() && self.has_turn_budget() {
-            self.resume_woken_request(host);
-        }
-    }
-
-    fn execute_buffered_input(&mut self, host: &mut dyn Host, id: ConnectionId) {
+    /// Runs one round on the input that the connection `id` has buffered.
+    pub(crate) fn execute_buffered_input(&mut self, host: &mut dyn Host, id: ConnectionId) {
         let Some(connection) = self.clients.modify_connection(id) else { return };
         let (input, start) = (Arc::new(std::mem::take(&mut connection.input)), connection.input_offset);
-        connection.has_short_input = false;
         // A client that does not read its replies causes the stall itself.
         let now = self.arrival_clock.adjust_time(self.now);
         if !connection.is_write_blocked && connection.unblocked_at <= connection.input_ages.stalled_since {
@@ -153,7 +130,9 @@ impl Server {
 
     /// Executes requests from the start of `input`, and returns the number of bytes consumed.
     fn execute_input(&mut self, host: &mut dyn Host, id: ConnectionId, input: &[u8]) -> (usize, Stop) {
-        let (byte_count, stop) = self.execute_requests(host, id, input);
+        let Some(mut round) = self.begin_round(id) else { return (0, Stop::Blocked) };
+        let (byte_count, stop) = self.execute_requests(host, id, input, &mut round);
+        self.end_round(id, &round, byte_count, (stop == Stop::Blocked).then_some(input.len() - byte_count));
         if self.clients.get_connection(id).is_some_and(|connection| connection.is_native) {
             self.record_native_input(host, id, byte_count, stop == Stop::Blocked);
         }
@@ -161,21 +140,24 @@ impl Server {
     }
 
     #[inline]
-    fn execute_requests(&mut self, host: &mut dyn Host, id: ConnectionId, input: &[u8]) -> (usize, Stop) {
-        let (max_request_count, max_reply_bytes) = match self.clients.has_scheduled() {
-            true => (REQUESTS_PER_ROUND, self.turn.reply_bytes + REPLY_BYTES_PER_ROUND),
-            false => (usize::MAX, usize::MAX),
-        };
-        let (mut offset, mut request_count, mut prefetched_offset) = (0, 0, 0);
+    fn execute_requests(
+        &mut self,
+        host: &mut dyn Host,
+        id: ConnectionId,
+        input: &[u8],
+        round: &mut Round,
+    ) -> (usize, Stop) {
+        let (mut offset, mut prefetched_offset) = (0, 0);
         let is_native = self.clients.get_connection(id).is_some_and(|connection| connection.is_native);
         while offset < input.len() {
-            if offset >= prefetched_offset && self.has_turn_budget() {
+            let is_shed = round.refused_offsets.contains(&offset);
+            let has_share = round.request_count < round.max_request_count
+                && self.turn.reply_bytes < round.max_reply_bytes;
+            let has_budget = (is_shed || has_share) && self.has_turn_budget();
+            if offset >= prefetched_offset && has_budget && !is_shed {
                 prefetched_offset = offset + self.prefetch_requests(&input[offset..], is_native);
             }
             let (start, limits) = (self.now, self.clients.limits);
-            let has_budget = request_count < max_request_count
-                && self.turn.reply_bytes < max_reply_bytes
-                && self.has_turn_budget();
             let connection = self.clients.modify_connection(id);
             let Some(connection) =
                 connection.filter(|connection| has_budget && connection.can_execute(limits))
@@ -189,7 +171,7 @@ impl Server {
             let (age, buffered_at) = connection.input_ages.get_age_and_arrival(offset);
             (self.input_age, self.input_arrived_at) =
                 (age.max(now - arrived_at), buffered_at.min(arrived_at));
-            let caller = Caller::new(id, connection);
+            let caller = Caller::new(id, connection, is_shed);
             let step = match connection.is_native {
                 true => {
                     connection.pops.is_executing_input = true;
@@ -201,9 +183,18 @@ impl Server {
                     self.execute_parsed_request(host, caller, parsed)
                 }
             };
-            self.charge_turn(start);
+            if !is_shed {
+                self.charge_turn(start);
+                round.request_count += 1;
+            } else if self.counters.commands.is_multiple_of(SHED_COMMANDS_PER_CHARGE) {
+                self.now = host.read_clock();
+                self.charge_turn(start);
+            }
+            if self.now < self.clients.scheduler.accounts.get_account(caller.identity).ready_at {
+                round.max_request_count = 0;
+            }
             match step {
-                Continue(length) => (offset, request_count) = (offset + length, request_count + 1),
+                Continue(length) => offset += length,
                 Break(stop) => return (offset, stop),
             }
         }
@@ -225,7 +216,18 @@ impl Server {
                 let arguments = split_arguments(&frame);
                 let result = match resolve_command(&arguments) {
                     Ok(command) if self.raise_barrier(caller, command) => return Break(Stop::Blocked),
-                    Ok(command) => self.execute_command(host, caller, command, &frame),
+                    Ok(command) if caller.is_shed && self.shed_command(host, caller, command) => {
+                        Err(OVERLOADED_ERROR.into())
+                    }
+                    Ok(command) => {
+                        let started_at = self.now;
+                        let result = self.execute_command(host, caller, command, &frame);
+                        self.clients.scheduler.has_read |= !command.is_write()
+                            && command.spec.is_executable()
+                            && command.arguments.len() > 1;
+                        self.record_usage(caller, &[command], length, started_at);
+                        result
+                    }
                     Err(_) if rushkv_resp::is_http_line(&arguments) => {
                         return self.fail_connection(host, caller.id, rushkv_resp::HTTP_ERROR);
                     }
@@ -243,6 +245,29 @@ impl Server {
             self.send_error(host, Origin::new_ordered(caller.id), error);
         }
         Continue(length)
+    }
+
+    /// Returns whether `command`, which has waited too long, is refused.
+    fn shed_command(&mut self, host: &mut dyn Host, caller: Caller, command: Command<'_>) -> bool {
+        if !is_sheddable(command) {
+            return false;
+        }
+        host.count_event("server_command_shed");
+        self.counters.shed_commands += 1;
+        self.clients.scheduler.accounts.get_account(caller.identity).record_shed_command(command);
+        true
+    }
+
+    #[inline]
+    fn record_usage(
+        &mut self,
+        caller: Caller,
+        commands: &[Command<'_>],
+        byte_count: usize,
+        started_at: Instant,
+    ) {
+        let account = self.clients.scheduler.accounts.get_account(caller.identity);
+        account.record_request(commands, byte_count, started_at, self.now);
     }
 
     /// Returns whether `command` must stay in the input for now, and if so blocks the connection.
@@ -307,7 +332,10 @@ impl Server {
                     ..Origin::new_ordered(caller.id)
                 };
                 let execute = |commands: &[Command<'_>]| {
-                    self.execute_call(host, caller.identity, origin, &call, commands)
+                    let started_at = self.now;
+                    let result = self.execute_call(host, caller.identity, origin, &call, commands);
+                    self.record_usage(caller, commands, length, started_at);
+                    result
                 };
                 if let Err(error) = visit_commands(call.commands, execute).flatten() {
                     self.send_error(host, origin, error);
@@ -437,12 +465,15 @@ pub(crate) struct Caller {
     /// Whether the connection is between MULTI and EXEC.
     pub is_queuing: bool,
     pub has_unanswered_requests: bool,
+    /// Whether the request has waited too long under overload.
+    pub is_shed: bool,
 }
 
 impl Caller {
     #[inline]
-    fn new(id: ConnectionId, connection: &Connection) -> Self {
+    fn new(id: ConnectionId, connection: &Connection, is_shed: bool) -> Self {
         Self {
+            is_shed,
             id,
             identity: connection.identity,
             protocol: connection.session.protocol,

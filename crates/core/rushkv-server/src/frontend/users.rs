@@ -5,6 +5,7 @@
 //! entropy, and insufficient for passwords chosen by a person.
 
 use std::fmt;
+use std::num::NonZero;
 use std::str::FromStr;
 
 use rushkv_types::driver::Host;
@@ -43,11 +44,31 @@ pub struct User {
     /// If not empty, the user can access only keys that start with one of these prefixes.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub key_prefixes: Vec<String>,
+    /// The most commands that each server starts per second for the user.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub max_commands_per_second: Option<NonZero<u64>>,
+    /// The most bytes of requests and replies that each server transfers per second for the user.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub max_bytes_per_second: Option<NonZero<u64>>,
     /// The role. This required field is written last, so that a truncated entry is invalid rather than unrestricted.
     pub role: UserRole,
 }
 
 impl User {
+    /// Returns whether `other` differs at most in its limits.
+    fn has_same_access(&self, other: &Self) -> bool {
+        let Self {
+            name,
+            password_hash,
+            key_prefixes,
+            role,
+            max_commands_per_second: _,
+            max_bytes_per_second: _,
+        } = self;
+        (name, password_hash, key_prefixes, role)
+            == (&other.name, &other.password_hash, &other.key_prefixes, &other.role)
+    }
+
     /// Returns whether `key_prefixes` permits access to `key`.
     pub fn can_access_key(&self, key: &[u8]) -> bool {
         rushkv_commands::is_key_permitted(&self.key_prefixes, key)
@@ -134,7 +155,7 @@ impl Server {
             !users.is_empty() && !self.settings.users.is_empty(),
             "a reload cannot turn authentication on or off"
         );
-        let find_index = |former: &User| users.iter().position(|user| user == former);
+        let find_index = |former: &User| users.iter().position(|user| user.has_same_access(former));
         let new_indexes: Vec<_> = self.settings.users.iter().map(find_index).collect();
         let changes =
             self.clients.iter_connections().filter_map(|(id, connection)| match connection.identity {
@@ -147,6 +168,7 @@ impl Server {
                 _ => self.clients.close_connection(host, id),
             }
         }
+        self.clients.scheduler.replace_users(&users);
         self.settings.users = users;
     }
 }
@@ -160,6 +182,8 @@ mod tests {
             name: name.into(),
             password_hash: PasswordHash::new(password.as_bytes(), [name.len() as u8; SALT_BYTES]),
             role: UserRole::ReadWrite,
+            max_commands_per_second: None,
+            max_bytes_per_second: None,
             key_prefixes: key_prefixes.iter().map(|&prefix| prefix.into()).collect(),
         }
     }

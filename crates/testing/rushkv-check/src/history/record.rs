@@ -14,8 +14,8 @@ use crate::wire::{Token, read_token, write_bulk, write_header};
 /// The first line of a history file. Each further line is one [`Operation`] in JSON.
 const FILE_HEADER: &str = r#"{"format":"rushkv-history","version":1}"#;
 /// The errors with which a server promises that a request was not applied, and never will be.
-const REFUSAL_CODES: [&str; 8] =
-    ["MOVED", "ASK", "TRYAGAIN", "TIMEDOUT", "CLUSTERDOWN", "LOADING", "NOSCRIPT", "OOM"];
+const REFUSAL_CODES: [&str; 9] =
+    ["MOVED", "ASK", "TRYAGAIN", "TIMEDOUT", "CLUSTERDOWN", "LOADING", "NOSCRIPT", "OOM", "OVERLOADED"];
 /// The errors that leave open whether a request was applied.
 const UNCERTAIN_CODES: [&str; 2] = ["UNCERTAIN", "EXPIRED"];
 const MAX_REPLY_DEPTH: usize = 8;

@@ -68,6 +68,12 @@ impl LatencyHistogram {
             [0.5, 0.99, 0.999, 1.0].map(|quantile| self.0.value_at_quantile(quantile) as f64 / 1000.0);
         Percentiles { p50_ms, p99_ms, p999_ms, max_ms }
     }
+
+    /// Returns the 99th percentile of the samples without the `excluded_count` highest, in milliseconds.
+    pub fn compute_partial_p99(&self, excluded_count: u64) -> f64 {
+        let share = 1.0 - excluded_count as f64 / self.0.len().max(1) as f64;
+        self.0.value_at_quantile(0.99 * share) as f64 / 1000.0
+    }
 }
 
 impl Default for LatencyHistogram {

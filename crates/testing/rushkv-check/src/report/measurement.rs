@@ -78,6 +78,9 @@ pub struct RequestSummary {
     /// The latency from the scheduled send time.
     #[serde(flatten)]
     pub latency: Percentiles,
+    /// The 99th percentile of the requests that did not fail.
+    #[serde(default)]
+    pub admitted_p99_ms: f64,
     /// The longest outage of any partition.
     pub longest_outage: Outage,
 }
@@ -170,6 +173,7 @@ impl Measurement {
             failed_count: totals.failed_count,
             over_5ms_count: totals.slow_count,
             latency: totals.latency.compute_percentiles(),
+            admitted_p99_ms: totals.latency.compute_partial_p99(totals.failed_count),
             longest_outage: totals.longest_outage,
         });
         let duration_s = self.duration_ms.max(1) as f64 / 1000.0;

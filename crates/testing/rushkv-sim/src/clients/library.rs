@@ -5,7 +5,7 @@
 //!
 //! - No pipeline has both an applied write and an error after which it is repeated.
 //! - The requests of one counter take effect in their order on a connection.
-//! - No counter exceeds the number of increments that were not refused.
+//! - No counter exceeds the number of increments that were not refused, so a refused request has no effect.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
@@ -29,6 +29,11 @@ const MAX_PAUSE: Time = 200 * MILLISECOND;
 const REPLY_TIMEOUT: Time = 6 * SECOND;
 /// The client forgets the route of one pipeline in this many, like a library that loads an outdated slot map.
 const ROUTE_LIFETIME: u64 = 300;
+
+/// A surge starts at each multiple of the period, and sends this many pipelines at once.
+const SURGE_PERIOD: Time = 3 * SECOND;
+const SURGE_DURATION: Time = 400 * MILLISECOND;
+const SURGE_PIPELINE_COUNT: usize = 12;
 
 struct Pipeline {
     key: String,
@@ -57,6 +62,8 @@ pub(super) struct LibraryClient {
     endpoint: Endpoint,
     servers: Range<Endpoint>,
     pauses_between_requests: bool,
+    /// Whether it sends surges for one counter instead, regardless of its unanswered pipelines.
+    pub sends_surges: bool,
     random: Random,
     /// The assumed primary of each partition.
     routes: Vec<Option<Endpoint>>,
@@ -75,6 +82,7 @@ impl LibraryClient {
             endpoint,
             servers,
             pauses_between_requests: plan.load.library_pauses == Some(PausePositions::Anywhere),
+            sends_surges: false,
             random,
             routes: vec![None; plan.topology.partition_count as usize],
             links: BTreeMap::new(),
@@ -102,7 +110,7 @@ impl LibraryClient {
             ..Link::default()
         };
         let link = self.links.entry(server).or_insert_with(open_link);
-        if link.pipelines.len() >= MAX_PIPELINES_PER_LINK {
+        if link.pipelines.len() >= MAX_PIPELINES_PER_LINK && !(self.sends_surges && repetition_count == 0) {
             return;
         }
         let (mut bytes, mut request_starts) = (Vec::new(), Vec::new());
@@ -116,7 +124,7 @@ impl LibraryClient {
         let request_start = request_starts[self.random.draw_below(request_starts.len() as u64) as usize];
         let rest = bytes.split_off(request_start + usize::from(is_within_request));
         let start_time = link.segments.back().map_or(world.now, |&(time, _)| time.max(world.now));
-        let pause = MAX_PAUSE >> self.random.draw_between(0, 24).min(16);
+        let pause = if self.sends_surges { 0 } else { MAX_PAUSE >> self.random.draw_between(0, 24).min(16) };
         link.segments.extend([(start_time, bytes), (start_time + pause, rest)]);
         let deadline = start_time + pause + REPLY_TIMEOUT;
         link.pipelines.push_back(Pipeline {
@@ -202,6 +210,13 @@ impl Session for LibraryClient {
     }
 
     fn send_own_requests(&mut self, world: &mut World) {
+        if self.sends_surges {
+            for _ in 0..if world.now % SURGE_PERIOD < SURGE_DURATION { SURGE_PIPELINE_COUNT } else { 0 } {
+                let write_flags = (0..MAX_PIPELINE_LENGTH).map(|_| self.random.draw_chance(1, 8)).collect();
+                self.send_pipeline(world, format!("{{surge}}.{}", self.endpoint), write_flags, 0);
+            }
+            return;
+        }
         let key = format!("{{library.{}.{}}}", self.endpoint, self.random.draw_below(COUNTER_COUNT));
         if self.random.draw_chance(1, ROUTE_LIFETIME) {
             *self.get_route(&key) = None;

@@ -46,6 +46,7 @@ const MAX_SEQUENTIAL_PAUSE: Time = 500 * MILLISECOND;
 const MAX_WATCH_PAUSE: Time = 8_000 * MILLISECOND;
 /// The longest time between two pipelines of the library client.
 const MAX_LIBRARY_INTERVAL: Time = 20 * MILLISECOND;
+const MAX_SURGE_INTERVAL: Time = 4 * MILLISECOND;
 const AUDITOR_TIMEOUT_MS: u64 = 15_000;
 
 /// The index of an operation in the history, and its outcome.
@@ -146,7 +147,9 @@ impl Clients {
                 }
                 Box::new(NativeClient::new(endpoint, settings, random.draw_u64()))
             } else if plan.load.is_library_client(index) {
-                Box::new(LibraryClient::new(endpoint, servers.clone(), plan, random.fork_stream()))
+                let mut client = LibraryClient::new(endpoint, servers.clone(), plan, random.fork_stream());
+                client.sends_surges = plan.load.is_surge_client(index);
+                Box::new(client)
             } else {
                 let (timeout, random) = (timeout_ms.min(3_000) * MILLISECOND, random.fork_stream());
                 let mut client =
@@ -265,7 +268,12 @@ impl Clients {
             match index < self.load.native_client_count + self.load.stock_client_count {
                 true => self.send_burst(world, index),
                 false if self.load.is_library_client(index) => {
-                    client.next_burst_time = world.now + client.random.draw_between(1, MAX_LIBRARY_INTERVAL);
+                    let max_interval = if self.load.is_surge_client(index) {
+                        MAX_SURGE_INTERVAL
+                    } else {
+                        MAX_LIBRARY_INTERVAL
+                    };
+                    client.next_burst_time = world.now + client.random.draw_between(1, max_interval);
                     client.session.send_own_requests(world);
                 }
                 false => self.send_sequential_request(world, index),

@@ -59,6 +59,7 @@ fn list_reductions(plan: &Plan) -> Vec<Plan> {
     add_reduction(&|plan| plan.has_faults_during_init = false);
     add_reduction(&|plan| plan.load.sequential_client_count = 0);
     add_reduction(&|plan| plan.load.library_pauses = None);
+    add_reduction(&|plan| plan.load.has_surges = false);
     add_reduction(&|plan| plan.load.max_value_bytes = 0);
     add_reduction(&|plan| plan.topology.servers_per_host = 1);
     add_reduction(&|plan| plan.topology.partition_count = 1);

@@ -80,6 +80,7 @@ fn create_plan(seed: u64) -> Plan {
         read_only_client_count: 0,
         sequential_client_count: 0,
         library_pauses: None,
+        has_surges: false,
         burst_interval_us: 10_000,
         max_burst_size: 1,
         max_pending_count: 2,

@@ -92,13 +92,13 @@ fn script_that_has_waited_for_memory_gets_a_new_hold_timeout() {
     };
     let cluster = TestCluster::start_without_failover(settings);
     let (ref address, keys) = find_keys_of_one_primary(&cluster);
-    // Each heap of 24 MB exceeds the shared budget, and only the timeout ends the loop.
+    // No reply timeout applies to `RKV.ONCE`. Each heap of 24 MB exceeds the shared budget, and only the timeout ends the loop.
     let source = "local a, values = ('x'):rep(999):rep(4000), {} \
         for i = 1, 5 do values[i] = a .. i end while a < values[1] do end";
     let start_time = Instant::now();
     let clients = keys.map(|key| {
         let mut client = PlainClient::connect(address);
-        write!(client.stream, "EVAL \"{source}\" 1 {key}\r\n").unwrap();
+        write!(client.stream, "RKV.ONCE {{{key}}}:ids id EVAL \"{source}\" 1 {key}\r\n").unwrap();
         std::thread::sleep(HOLD_TIMEOUT * 5 / 8);
         client
     });

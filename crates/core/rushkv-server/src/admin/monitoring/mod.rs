@@ -235,7 +235,9 @@ impl Server {
         let totals = Totals {
             latencies: RequestKind::ALL.map(|kind| monitor.latencies.count_latencies(kind)),
             slow_counts: monitor.slow_counts,
-            failure_count: self.counters.refusals + self.counters.uncertain_writes,
+            failure_count: self.counters.refusals
+                + self.counters.shed_commands
+                + self.counters.uncertain_writes,
         };
         let earlier = std::mem::replace(&mut monitor.recorded_totals, totals);
         monitor.history.record_interval(&Interval {
@@ -261,6 +263,7 @@ impl Server {
         report.add_gauge("unavailable_primaries", help, unavailable.len());
         self.monitor.latencies.describe_histograms(report);
         self.monitor.commit_latency.describe_histogram(report);
+        self.clients.scheduler.accounts.describe_users(report);
         self.monitor.reconfigurations.describe_outages(report);
         let (statistics, slow_counts) = (self.get_statistics(), self.monitor.slow_counts);
         report.defer_metrics(move |report| {

@@ -1,7 +1,7 @@
 //! Commands that report on the server: INFO, CONFIG GET, SLOWLOG and RKV.HOT.
 
 use rushkv_resp::ReplyWriter;
-use rushkv_session::{Endpoint, Information, list_fields};
+use rushkv_session::{COMMAND_STATISTICS_TITLE, Endpoint, Information, list_fields};
 
 use super::{CommandResult, Invocation, parse_integer_argument};
 use crate::admin::slow_log::SLOW_LOG_CAPACITY;
@@ -57,6 +57,8 @@ pub(super) fn build_information(server: &Server) -> Information {
     information.add_fields("Memory", memory_fields);
     information.add_fields("Stats", statistics_fields);
     information.add_fields("RushKV", own_fields);
+    information
+        .add_fields(COMMAND_STATISTICS_TITLE, server.clients.scheduler.accounts.list_command_statistics());
     information.add_fields("Keyspace", keyspace_fields);
     information
 }

@@ -1,0 +1,71 @@
+//! Limits the requests that one connection has in progress, so that the queues that it shares with others stay short.
+//!
+//! The limit falls multiplicatively while those queues are long, and otherwise rises. The backlog then stays in the connection's
+//! own input.
+
+use rushkv_types::Instant;
+
+use crate::tuning::{CONCURRENCY_PERIOD, MIN_CONCURRENCY, RECOVERY_DELAY};
+
+/// The limit of one connection. It starts without any.
+#[derive(Clone, Copy)]
+pub struct ConcurrencyLimit {
+    max_request_count: usize,
+    updated_at: Instant,
+    congested_at: Instant,
+}
+
+impl Default for ConcurrencyLimit {
+    fn default() -> Self {
+        Self { max_request_count: usize::MAX, updated_at: Instant::ZERO, congested_at: Instant::ZERO }
+    }
+}
+
+impl ConcurrencyLimit {
+    /// Returns the limit for a connection with `request_count` requests in progress. `detect_congestion` returns whether the shared
+    /// queues are long, and is called at most once per period.
+    #[inline]
+    pub fn update_limit(
+        &mut self,
+        request_count: usize,
+        now: Instant,
+        detect_congestion: impl FnOnce() -> bool,
+    ) -> usize {
+        if now - self.updated_at >= CONCURRENCY_PERIOD {
+            let (limit, calm_duration) = (self.max_request_count, now - self.congested_at);
+            let is_congested = request_count >= MIN_CONCURRENCY && detect_congestion();
+            self.max_request_count = match is_congested {
+                // The previous decrease has not taken effect yet.
+                true if request_count > limit => limit,
+                true => (limit.min(request_count + request_count / 4) / 4 * 3).max(MIN_CONCURRENCY),
+                false if calm_duration >= 4 * RECOVERY_DELAY => usize::MAX,
+                false if calm_duration >= RECOVERY_DELAY => limit.saturating_mul(2),
+                false => limit.saturating_add(limit / 16 + 2),
+            };
+            (self.updated_at, self.congested_at) = (now, if is_congested { now } else { self.congested_at });
+        }
+        self.max_request_count
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::get_time;
+
+    #[test]
+    fn limit_follows_the_work_that_fits_without_a_queue() {
+        let (mut limit, mut request_count) = (ConcurrencyLimit::default(), 60_000_usize);
+        for (start_ms, fitting_count) in [(0, 1_000), (1_000, 8_000)] {
+            for time_ms in start_ms..start_ms + 1_000 {
+                let is_congested = request_count > fitting_count;
+                request_count =
+                    limit.update_limit(request_count, get_time(time_ms), || is_congested).min(60_000);
+            }
+            assert!(
+                (fitting_count * 2 / 3..fitting_count * 3 / 2).contains(&request_count),
+                "{request_count}"
+            );
+        }
+    }
+}

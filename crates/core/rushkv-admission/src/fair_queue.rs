@@ -1,0 +1,92 @@
+//! Start-time fair queueing: users get equal shares of the processor time, and so do the connections of each user.
+//!
+//! A connection that has used less than its share is served next, however many others have a backlog.
+
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+
+use rushkv_types::Duration;
+
+/// The number of requests that all queued connections together execute before each has had a round.
+const REQUESTS_PER_CYCLE: usize = 1024;
+const MIN_REQUESTS_PER_ROUND: usize = 8;
+const MAX_REQUESTS_PER_ROUND: usize = 128;
+
+/// The service that a connection has received, relative to its share. Each connection stores its own.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct VirtualTime(u128);
+
+/// The connections that have executable input.
+#[derive(Default)]
+pub struct FairQueue {
+    /// The start, the position of the insertion, the connection and its user.
+    entries: BinaryHeap<Reverse<(VirtualTime, u64, u64, usize)>>,
+    insertion_count: u64,
+    /// The start of the latest round.
+    current_time: VirtualTime,
+    /// The number of entries of each user.
+    connection_counts: Vec<u32>,
+}
+
+impl FairQueue {
+    /// Returns whether no connection is queued.
+    #[inline]
+    pub fn is_empty(&self) -> bool {
+        self.entries.is_empty()
+    }
+
+    /// Adds `connection`, whose last round has ended at `finish_time`.
+    pub fn push_connection(&mut self, connection: u64, user_index: usize, finish_time: VirtualTime) {
+        self.connection_counts.resize(self.connection_counts.len().max(user_index + 1), 0);
+        self.connection_counts[user_index] += 1;
+        self.insertion_count += 1;
+        self.entries.push(Reverse((
+            finish_time.max(self.current_time),
+            self.insertion_count,
+            connection,
+            user_index,
+        )));
+    }
+
+    /// Removes the connection that gets the next round.
+    pub fn pop_connection(&mut self) -> Option<u64> {
+        let Reverse((start_time, _, connection, user_index)) = self.entries.pop()?;
+        self.connection_counts[user_index] -= 1;
+        self.current_time = start_time;
+        Some(connection)
+    }
+
+    /// Returns the number of requests of the current round.
+    #[inline]
+    pub fn get_round_size(&self) -> usize {
+        (REQUESTS_PER_CYCLE / self.entries.len().max(1)).clamp(MIN_REQUESTS_PER_ROUND, MAX_REQUESTS_PER_ROUND)
+    }
+
+    /// Returns the end of the current round, which has taken `cost`.
+    pub fn finish_round(&self, user_index: usize, cost: Duration) -> VirtualTime {
+        let connection_count = 1 + self.connection_counts.get(user_index).copied().unwrap_or(0);
+        VirtualTime(self.current_time.0 + cost.as_nanos() * u128::from(connection_count))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn users_get_equal_time_and_an_idle_connection_is_served_at_once() {
+        let (mut queue, mut user_durations) = (FairQueue::default(), [Duration::ZERO; 2]);
+        (0..=50).for_each(|connection| {
+            queue.push_connection(connection, usize::from(connection > 0), VirtualTime(0))
+        });
+        for _ in 0..10_000 {
+            let connection = queue.pop_connection().unwrap();
+            let (user_index, cost) = (usize::from(connection > 0), Duration::from_micros(10 + connection));
+            user_durations[user_index] += cost;
+            queue.push_connection(connection, user_index, queue.finish_round(user_index, cost));
+        }
+        assert!(user_durations[0].abs_diff(user_durations[1]) < user_durations[0] / 20, "{user_durations:?}");
+        queue.push_connection(99, 1, VirtualTime(0));
+        assert!((0..3).any(|_| queue.pop_connection() == Some(99)));
+    }
+}

@@ -1,0 +1,60 @@
+//! The policy timers and sizes of admission.
+
+use rushkv_types::Duration;
+
+/// Under overload, a request that has waited for this long is refused.
+pub const MAX_QUEUE_DELAY: Duration = Duration::from_millis(30);
+/// Shedding ends after this time without a refusal.
+pub(crate) const SHEDDING_TIMEOUT: Duration = Duration::from_millis(500);
+
+/// A backlog is an overload once it has grown in `period_count` consecutive periods.
+pub(crate) struct GrowthRule {
+    pub period: Duration,
+    pub period_count: u32,
+    /// The least ratio of the arrived to the served work in each period.
+    pub min_load_percent: u64,
+}
+
+/// The rule for a surge. It ends before the queue delay at three times the capacity is much above 100 ms.
+pub(crate) const FAST_GROWTH: GrowthRule =
+    GrowthRule { period: Duration::from_millis(50), period_count: 3, min_load_percent: 130 };
+/// The rule for a slight overload or a degraded server. It outlasts the transfer of that server's primaries.
+pub(crate) const SLOW_GROWTH: GrowthRule =
+    GrowthRule { period: Duration::from_millis(500), period_count: 4, min_load_percent: 103 };
+
+/// Input that arrives within this time is admitted or refused together.
+pub(crate) const ARRIVAL_RESOLUTION: Duration = Duration::from_millis(2);
+/// A backlog that grows by this much in one period of [`FAST_GROWTH`] is a pipeline that was prepared in advance.
+pub(crate) const BURST_BYTES: usize = 2 << 20;
+/// The most input of one connection that is read in order to observe its growth.
+pub(crate) const MAX_READ_AHEAD_BYTES: usize = 16 << 20;
+/// Two sources contend if both were active within this time.
+pub(crate) const CONTENTION_PERIOD: Duration = Duration::from_millis(250);
+
+/// The period over which a service rate is measured, and the number of periods in its moving average.
+pub(crate) const SERVICE_RATE_PERIOD: Duration = Duration::from_millis(50);
+pub(crate) const AVERAGED_PERIOD_COUNT: u64 = 64;
+/// A server is degraded below this part of its average service rate.
+pub(crate) const DEGRADED_RATE_PERCENT: u64 = 75;
+
+/// An idle user may use the allowance of this time at once.
+pub(crate) const BURST_DURATION: Duration = Duration::from_millis(100);
+
+/// The interval at which a concurrency limit changes.
+pub const CONCURRENCY_PERIOD: Duration = Duration::from_millis(10);
+/// After this time without congestion a concurrency limit doubles in each period, and after four times as long it ends.
+pub(crate) const RECOVERY_DELAY: Duration = Duration::from_millis(100);
+/// A proxy is congested if its calls wait this long for their servers.
+pub const MAX_CALL_QUEUE_DELAY: Duration = Duration::from_millis(15);
+/// The same for a task that waits for a thread which other connections need too.
+pub const MAX_THREAD_DELAY: Duration = Duration::from_millis(3);
+pub(crate) const MIN_CONCURRENCY: usize = 8;
+
+/// A server reports its load to a native client that has had a backlog there for this long, and then at this interval.
+pub const LOAD_REPORT_INTERVAL: Duration = Duration::from_millis(5);
+/// The time for which such a report is valid. It exceeds the interval of the server's sweeps.
+pub const LOAD_REPORT_LIFETIME: Duration = Duration::from_millis(120);
+/// While the storage is the bottleneck, this many waiting calls of one connection are a backlog too.
+pub const STORAGE_BACKLOG_CALL_COUNT: usize = 256;
+/// A user at its limit continues once it has the allowance of this time, so that its requests form batches.
+pub const THROTTLE_RESOLUTION: Duration = Duration::from_millis(1);

@@ -1,0 +1,283 @@
+//! Decides which connection executes next, for how long, and which of its requests are shed.
+//!
+//! A connection executes in *rounds*. Without competition, its round starts when its input arrives. Otherwise it waits in a
+//! [`FairQueue`], or for the limits of its user. See [`rushkv_admission`] for the rules.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+
+use rushkv_admission::tuning::{LOAD_REPORT_INTERVAL, STORAGE_BACKLOG_CALL_COUNT, THROTTLE_RESOLUTION};
+use rushkv_admission::{Capacity, Contention, FairQueue, InputQueue, ServiceRate, VirtualTime};
+use rushkv_commands::Command;
+use rushkv_resp::native;
+use rushkv_types::driver::{ConnectionId, Host};
+use rushkv_types::{Duration, FeatureVersion, Instant};
+
+use super::user_accounts::{UserAccounts, get_account_index};
+use crate::frontend::connection::Connection;
+use crate::{Server, User};
+
+/// The size of the replies of reads after which a round ends, if other connections wait.
+const REPLY_BYTES_PER_ROUND: usize = 64 << 10;
+/// The least cost of a request. Not every request reads the clock.
+const MIN_REQUEST_COST: Duration = Duration::from_nanos(500);
+
+/// Returns whether `command` may be refused under overload. The commands behind a `WATCH` or `MULTI` rely on its effect.
+#[inline]
+pub fn is_sheddable(command: Command<'_>) -> bool {
+    command.spec.is_executable() && !command.get_keys().is_empty()
+}
+
+/// What the backlog of a connection waits for, apart from its own limits.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+enum Position {
+    #[default]
+    None,
+    FairQueue,
+    /// The limits of its user.
+    Throttled,
+    /// Nothing. Its next round precedes the throttled connections.
+    Released,
+}
+
+/// The scheduler's state of one connection.
+#[derive(Default)]
+pub(crate) struct ConnectionSchedule {
+    pub input: InputQueue,
+    position: Position,
+    finish_time: VirtualTime,
+    load_reported_at: Instant,
+}
+
+/// The limits of one round.
+pub(crate) struct Round {
+    pub max_request_count: usize,
+    /// The limit of the turn's reply bytes.
+    pub max_reply_bytes: usize,
+    /// The offsets in the input at which a request is shed. Those count toward neither limit.
+    pub refused_offsets: Range<usize>,
+    /// The number of requests that have not been shed.
+    pub request_count: usize,
+    started_at: Instant,
+}
+
+/// The scheduler's state of the whole server.
+pub(crate) struct Scheduler {
+    queue: FairQueue,
+    pub accounts: UserAccounts,
+    /// The accounts that may have throttled connections.
+    throttled_accounts: BTreeSet<usize>,
+    surges: Contention,
+    service_rate: ServiceRate,
+    /// Whether the current round has executed a read of a key.
+    pub has_read: bool,
+    /// Whether the feature version permits load reports.
+    reports_load: bool,
+    is_storage_busy: bool,
+}
+
+impl Scheduler {
+    pub(crate) fn new(users: &[User]) -> Self {
+        Self {
+            queue: FairQueue::default(),
+            accounts: UserAccounts::new(users),
+            throttled_accounts: BTreeSet::new(),
+            surges: Contention::default(),
+            service_rate: ServiceRate::default(),
+            has_read: false,
+            reports_load: false,
+            is_storage_busy: false,
+        }
+    }
+
+    /// See [`UserAccounts::replace_users`].
+    pub(crate) fn replace_users(&mut self, users: &[User]) {
+        self.accounts.replace_users(users);
+        self.throttled_accounts = (0..self.accounts.0.len()).collect();
+    }
+
+    /// Returns whether a connection waits for nothing but the event loop.
+    #[inline]
+    pub(crate) fn has_scheduled(&self) -> bool {
+        !self.queue.is_empty()
+    }
+
+    pub(crate) fn has_throttled(&self) -> bool {
+        !self.throttled_accounts.is_empty()
+    }
+
+    /// Queues the connection `id`, which has a backlog that it can execute, unless it is waiting already.
+    #[inline]
+    pub(crate) fn schedule_connection(&mut self, id: ConnectionId, connection: &mut Connection) {
+        let schedule = &mut connection.schedule;
+        if schedule.position == Position::None {
+            schedule.position = Position::FairQueue;
+            self.queue.push_connection(id, get_account_index(connection.identity), schedule.finish_time);
+        }
+    }
+
+    /// Appends a load report to the output of a native `connection` that has a standing backlog.
+    #[inline]
+    pub(crate) fn report_load(&self, connection: &mut Connection, now: Instant) {
+        let schedule = &mut connection.schedule;
+        let has_backlog = schedule.input.get_backlog_duration(now) >= LOAD_REPORT_INTERVAL
+            || (self.is_storage_busy && connection.parked_count >= STORAGE_BACKLOG_CALL_COUNT);
+        if has_backlog
+            && self.reports_load
+            && !connection.is_write_blocked
+            && now - schedule.load_reported_at >= LOAD_REPORT_INTERVAL
+        {
+            schedule.load_reported_at = now;
+            let is_degraded = self.get_capacity(schedule) == Capacity::Degraded;
+            native::write_load(connection.output.get_unordered_buffer(), is_degraded);
+        }
+    }
+
+    /// A limit of the user is no fault of the server.
+    fn get_capacity(&self, schedule: &ConnectionSchedule) -> Capacity {
+        if schedule.position == Position::Throttled {
+            Capacity::Normal
+        } else {
+            self.service_rate.get_capacity()
+        }
+    }
+}
+
+impl Server {
+    /// Starts a round of the connection `id`. If its user is at a limit, that can only shed.
+    #[inline]
+    pub(crate) fn begin_round(&mut self, id: ConnectionId) -> Option<Round> {
+        let (connection, scheduler) = self.clients.get_scheduled_connection(id)?;
+        let (schedule, account) =
+            (&mut connection.schedule, scheduler.accounts.get_account(connection.identity));
+        match schedule.position {
+            Position::Released => schedule.position = Position::None,
+            Position::None if self.now < account.ready_at || !account.throttled_connections.is_empty() => {
+                schedule.position = Position::Throttled;
+                account.throttled_connections.push_back(id);
+                account.throttle_count += 1;
+                scheduler.throttled_accounts.insert(get_account_index(connection.identity));
+            }
+            _ => {}
+        }
+        let is_throttled = schedule.position == Position::Throttled;
+        let (max_request_count, max_reply_bytes) =
+            match scheduler.has_scheduled() || scheduler.has_throttled() {
+                _ if is_throttled => (0, 0),
+                true => (scheduler.queue.get_round_size(), self.turn.reply_bytes + REPLY_BYTES_PER_ROUND),
+                false => (usize::MAX, usize::MAX),
+            };
+        scheduler.has_read = false;
+        // A native client sheds its own calls.
+        let mut refused_offsets = 0..0;
+        if !connection.is_native {
+            let capacity = scheduler.get_capacity(schedule);
+            refused_offsets =
+                schedule.input.find_refused_input(id, &mut scheduler.surges, capacity, self.now);
+            if is_throttled
+                && connection.resend_risk.has_write()
+                && self.reply_timeouts.has_timed_out(&self.clients, id)
+            {
+                refused_offsets = 0..usize::MAX;
+            }
+        }
+        Some(Round {
+            max_request_count,
+            max_reply_bytes,
+            refused_offsets,
+            request_count: 0,
+            started_at: self.now,
+        })
+    }
+
+    /// Ends the `round` of the connection `id`, which has consumed `byte_count` bytes. `backlog_bytes` is the rest of its input, if
+    /// that may hold complete requests.
+    #[inline]
+    pub(crate) fn end_round(
+        &mut self,
+        id: ConnectionId,
+        round: &Round,
+        byte_count: usize,
+        backlog_bytes: Option<usize>,
+    ) {
+        let Some((connection, scheduler)) = self.clients.get_scheduled_connection(id) else { return };
+        let schedule = &mut connection.schedule;
+        if scheduler.has_scheduled() {
+            let cost = (self.now - round.started_at).max(MIN_REQUEST_COST * round.request_count as u32);
+            schedule.finish_time = scheduler.queue.finish_round(get_account_index(connection.identity), cost);
+        }
+        match backlog_bytes {
+            Some(backlog_bytes) => {
+                schedule.input.record_execution(byte_count, scheduler.has_read);
+                schedule.input.record_input(backlog_bytes, self.now);
+            }
+            None => schedule.input.end_backlog(),
+        }
+    }
+
+    /// Gives each woken request and each connection with a backlog its share, until the turn's budget ends.
+    pub(crate) fn run_scheduled_connections(&mut self, host: &mut dyn Host) {
+        self.resume_woken_share(host);
+        if self.clients.scheduler.has_throttled() {
+            self.release_throttled_connections(host);
+        }
+        while self.has_turn_budget()
+            && let Some(id) = self.clients.scheduler.queue.pop_connection()
+        {
+            self.run_round(host, id, Position::None);
+        }
+        while self.waiting.has_woken() && self.has_turn_budget() {
+            self.resume_woken_request(host);
+        }
+        let is_storage_busy = self.store.is_write_throttled() || self.waiting.has_pending_load();
+        let scheduler = &mut self.clients.scheduler;
+        scheduler.service_rate.record_total(self.counters.commands - self.counters.shed_commands, self.now);
+        scheduler.reports_load = self.replicator.get_feature_version() >= FeatureVersion::V1;
+        scheduler.is_storage_busy = is_storage_busy;
+    }
+
+    fn run_round(&mut self, host: &mut dyn Host, id: ConnectionId, position: Position) {
+        let Some((connection, _)) = self.clients.get_scheduled_connection(id) else { return };
+        connection.schedule.position = position;
+        self.execute_buffered_input(host, id);
+        self.clients.schedule_connection(id);
+    }
+
+    /// Gives a round to the throttled connections whose users are below their limits again, within half of the turn's budget.
+    fn release_throttled_connections(&mut self, host: &mut dyn Host) {
+        let start = self.turn;
+        for index in self.clients.scheduler.throttled_accounts.clone() {
+            let mut min_margin = THROTTLE_RESOLUTION;
+            while let Some(account) = self.clients.scheduler.accounts.0.get_mut(index)
+                && self.now >= account.ready_at + std::mem::take(&mut min_margin)
+                && let Some(&id) = account.throttled_connections.front()
+                && self.has_turn_budget()
+                && self.has_half_budget(start)
+            {
+                self.clients.scheduler.accounts.0[index].throttled_connections.pop_front();
+                self.run_round(host, id, Position::Released);
+            }
+        }
+        let Scheduler { accounts, throttled_accounts, .. } = &mut self.clients.scheduler;
+        throttled_accounts.retain(|&index| !accounts.0[index].throttled_connections.is_empty());
+    }
+
+    /// Lets each throttled connection shed its input or report its load, however long it waits for its next round.
+    pub(crate) fn sweep_throttled_connections(&mut self, host: &mut dyn Host) {
+        let Scheduler { accounts, throttled_accounts, .. } = &self.clients.scheduler;
+        let ids: Vec<_> = throttled_accounts
+            .iter()
+            .flat_map(|&index| &accounts.0[index].throttled_connections)
+            .copied()
+            .collect();
+        ids.into_iter().for_each(|id| self.run_round(host, id, Position::Throttled));
+    }
+
+    /// Returns the time at which a throttled connection may continue.
+    pub(crate) fn get_throttle_deadline(&self) -> Instant {
+        let Scheduler { accounts, throttled_accounts, .. } = &self.clients.scheduler;
+        let deadlines =
+            throttled_accounts.iter().map(|&index| accounts.0[index].ready_at + THROTTLE_RESOLUTION);
+        deadlines.min().unwrap_or(Instant::NEVER)
+    }
+}
