@@ -36,10 +36,8 @@ class BackupReadProbe(contextlib.ExitStack):
 
     def start_reads(self) -> list[Future[Operation]]:
         """Starts a read at each former member, and gives them the time to answer."""
-        # A backup would leave a transaction to the primary.
         reads = [
-            self.executor.submit(self.recorder.record_operation, each, self.hash_key, is_log_only=True)
-            for each in self.readers
+            self.executor.submit(self.recorder.record_operation, each, self.hash_key) for each in self.readers
         ]
         time.sleep(READ_SECONDS)
         return reads

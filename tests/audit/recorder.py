@@ -148,7 +148,35 @@ def build_read(hash_key: str, is_log_only: bool) -> list[Command]:
     return build_transaction(hash_key, commands, "EVAL_RO")
 
 
+def build_backup_read(hash_key: str) -> list[Command]:
+    """Returns one command, because a backup leaves a transaction to the primary. Equal `hash_key`s read equal keys."""
+    prefix = f"{{{hash_key}}}"
+    commands: list[Command] = [
+        ("MGET", f"{prefix}log", f"{prefix}latest"),
+        ("HMGET", f"{prefix}hash", "count"),
+        ("SCARD", f"{prefix}set"),
+        ("ZCOUNT", f"{prefix}inbox", 0, 1),
+        ("LLEN", f"{prefix}list"),
+    ]
+    return [commands[0 if hash_key.startswith("value") else compute_slot(hash_key) % len(commands)]]
+
+
+def parse_latest_value(hash_key: str, latest: bytes | None) -> list[str]:
+    """Returns the token in the key `latest`, and a second entry if the value is not its repetition."""
+    token = (latest or b"")[:TOKEN_BYTES]
+    is_intact = (latest or b"") == token * (LARGE_VALUE_REPETITIONS if hash_key.startswith("value") else 1)
+    return [token.decode()] if is_intact else [token.decode(), "corrupt value"]
+
+
 def parse_read(operation: Operation, reply: Any) -> None:
+    match reply:  # The replies to `build_backup_read`.
+        case int(count) | [count]:
+            operation.write_counts = [int(count or 0)]
+            return
+        case [log, latest]:
+            parse_read(operation, log)
+            operation.latest_tokens += parse_latest_value(operation.hash_key, latest)
+            return
     if not isinstance(reply, list):
         log = reply or b""
         operation.write_counts, operation.latest_tokens = (
@@ -158,10 +186,7 @@ def parse_read(operation: Operation, reply: Any) -> None:
         return
     length, operation.version, count, set_size, inbox_size, list_length, last_item, latest, *sums = reply
     operation.write_counts = [length // TOKEN_BYTES, int(count or 0), set_size, inbox_size, list_length]
-    token = (latest or b"")[:TOKEN_BYTES]
-    operation.latest_tokens = [token.decode(), (last_item or b"").decode()]
-    if (latest or b"") != token * (LARGE_VALUE_REPETITIONS if operation.hash_key.startswith("value") else 1):
-        operation.latest_tokens.append("corrupt value")
+    operation.latest_tokens = [*parse_latest_value(operation.hash_key, latest), (last_item or b"").decode()]
     if sums:
         operation.write_counts += [int(each[1]) if each else 0 for each in sums[1:]]
         if any(len(each) > 2 for each in sums[1:]):
@@ -284,6 +309,9 @@ class Recorder:
     ) -> Operation:
         """Writes `token`, or reads if it is empty."""
         commands = build_write(hash_key, token) if token else build_read(hash_key, is_log_only)
+        is_short_transaction = commands[0] == ("MULTI",) and not hash_key.startswith("collection")
+        if client.kind == "readonly" and not token and is_short_transaction:
+            commands = build_backup_read(hash_key)
         partition, start = self.get_partition(hash_key), get_time()
         return self.record_result(client, hash_key, token, start, client.execute_request(partition, commands))
 
