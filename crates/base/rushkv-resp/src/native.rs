@@ -14,6 +14,7 @@
 //! | client | `Subscribe` | empty; the server pushes every route now, and changed routes afterwards |
 //! | client | `Ping` | empty |
 //! | client | `SubscribeMembers` | empty; like `Subscribe`, and the server also pushes `Members` |
+//! | client | `Shed` | the number of calls that it has refused; sent only after a `Load` |
 //! | server | `Reply` | tag, version of the write or 0, one RESP reply |
 //! | server | `Redirect` | tag, partition, route epoch, address of the primary |
 //! | server | `Routes` | partition count, addresses, then (partition, route epoch, address index) entries |
@@ -44,6 +45,7 @@ const KIND_CALL: u8 = 1;
 const KIND_SUBSCRIBE: u8 = 2;
 const KIND_PING: u8 = 3;
 const KIND_SUBSCRIBE_MEMBERS: u8 = 4;
+const KIND_SHED: u8 = 5;
 const KIND_REPLY: u8 = 129;
 const KIND_REDIRECT: u8 = 130;
 const KIND_ROUTES: u8 = 131;
@@ -280,6 +282,8 @@ pub enum ClientFrame<'a> {
     Ping,
     /// Like `Subscribe`. The server also sends `Members` for all partitions, and again for each one that changes.
     SubscribeMembers,
+    /// For the status: the client has refused this many calls for the server since its last such frame.
+    Shed(u32),
 }
 
 /// A frame from a server.
@@ -364,6 +368,7 @@ pub fn parse_client_frame(input: &[u8]) -> Result<Option<(ClientFrame<'_>, usize
         KIND_CALL => ClientFrame::Call(parse_call(reader)?),
         KIND_SUBSCRIBE => ClientFrame::Subscribe,
         KIND_PING => ClientFrame::Ping,
+        KIND_SHED => ClientFrame::Shed(reader.read_u32()?),
         KIND_SUBSCRIBE_MEMBERS => ClientFrame::SubscribeMembers,
         kind => return Err(FrameError::UnknownKind(kind)),
     };
@@ -584,6 +589,13 @@ pub fn write_subscribe_members(output: &mut Vec<u8>) {
 /// Appends a `Ping` frame.
 pub fn write_ping(output: &mut Vec<u8>) {
     let start = begin_frame(output, KIND_PING);
+    finish_frame(output, start);
+}
+
+/// Appends a `Shed` frame.
+pub fn write_shed(output: &mut Vec<u8>, call_count: u32) {
+    let start = begin_frame(output, KIND_SHED);
+    output.extend_from_slice(&call_count.to_le_bytes());
     finish_frame(output, start);
 }
 

@@ -44,6 +44,8 @@ impl SyncedWrite {
 
 /// The largest frame that a node may send.
 pub const MAX_FRAME_BYTES: usize = 256 << 20;
+/// The most bytes of one [`Event::ClientData`] of the runtime.
+pub const CLIENT_READ_BYTES: usize = 32 << 10;
 
 /// Selects the worker that runs a job. Lanes do not wait for each other.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

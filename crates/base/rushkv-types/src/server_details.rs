@@ -15,6 +15,8 @@ pub struct ServerDetails {
     pub backup_read_rates: Vec<(PartitionId, u32)>,
     /// The seconds until the loaded certificate expires, if at most [`CERTIFICATE_WARNING_SECONDS`].
     pub certificate_lifetime_s: Option<u64>,
+    /// The requests per second that the server or its native clients have shed, for the users that had any.
+    pub shed_rates: Vec<(String, u32)>,
 }
 
 impl Extension for ServerDetails {

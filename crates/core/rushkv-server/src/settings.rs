@@ -39,6 +39,8 @@ pub struct ServerSettings {
     pub connection_output_bytes: usize,
     /// The number of unanswered requests at which a connection gets backpressure. At least 1.
     pub max_waiting_requests: usize,
+    /// The most bytes that the driver reads from a connection at once. Such a read shows a backlog in the socket.
+    pub full_read_bytes: usize,
     /// The number of requests after which a turn yields to replication traffic. At least 1.
     pub max_requests_per_turn: usize,
     /// The execution time after which a turn yields to replication traffic.
@@ -74,6 +76,7 @@ impl ServerSettings {
             client_buffer_bytes: 256 << 20,
             connection_output_bytes: 1 << 20,
             max_waiting_requests: 4096,
+            full_read_bytes: rushkv_types::driver::CLIENT_READ_BYTES,
             max_requests_per_turn: 1024,
             max_turn_duration: Duration::from_micros(500),
             reply_timeout: DEFAULT_REPLY_TIMEOUT,

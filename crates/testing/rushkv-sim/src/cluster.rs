@@ -49,6 +49,7 @@ pub struct Cluster {
     pub tuning: Tuning,
     /// Present in a fleet scenario, which uses the default settings instead of `tuning`.
     padding: Option<Padding>,
+    client_read_bytes: usize,
 }
 
 impl Cluster {
@@ -63,6 +64,7 @@ impl Cluster {
             initial_version: if plan.has_upgrade { FeatureVersion::V0 } else { FeatureVersion::LATEST },
             topology: plan.topology.clone(),
             tuning: plan.tuning.clone(),
+            client_read_bytes: plan.hardware.get_calibration().client_read_bytes,
             padding: plan.benchmark.as_ref().map(|benchmark| benchmark.padding),
         }
     }
@@ -250,7 +252,10 @@ impl Cluster {
             replication.chunk_bytes /= scale as usize;
             replication.min_copy_rate /= scale;
             replication.max_copy_rate /= scale;
-            return ServerSettings::new(replication);
+            return ServerSettings {
+                full_read_bytes: self.client_read_bytes,
+                ..ServerSettings::new(replication)
+            };
         }
         let tuning = &self.tuning;
         let mut settings = ServerSettings::new(ReplicationSettings {

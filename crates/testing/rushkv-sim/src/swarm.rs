@@ -138,8 +138,7 @@ pub fn draw_plan(seed: u64) -> Plan {
     (plan.faults, plan.outages) = (faults, outages);
     plan.load.library_pauses = seed.is_multiple_of(2).then_some(PausePositions::WithinRequests);
     if seed % 32 == 4 {
-        (plan.load.has_surges, plan.tuning.max_requests_per_turn, plan.hardware.event_cost_ns) =
-            (true, 1, 50_000);
+        (plan.load.has_surges, plan.hardware.execution_cost_ns) = (true, 30_000);
     }
     upgrades::add_upgrade(&mut plan);
     retention::add_retention(&mut plan);
@@ -242,6 +241,7 @@ fn draw_hardware(random: &mut Random) -> Hardware {
         sync_latency_us: draw_magnitude(random, 100, 8_000),
         read_latency_us: draw_magnitude(random, 20, 5_000),
         disk_bytes_per_us: draw_magnitude(random, 20, 2_000),
+        execution_cost_ns: 0,
         event_cost_ns: draw_magnitude(random, 500, 50_000),
         socket_buffer_bytes: choose_value(random, &[64, 1 << 10, 64 << 10, 64 << 10]),
         fragmentation_percent: choose_value(random, &[0, 0, 5, 50]),

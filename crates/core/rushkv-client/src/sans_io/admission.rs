@@ -44,6 +44,8 @@ pub(super) struct ServerLoad {
     pub detector: OverloadDetector,
     /// Whether `detector` was shedding at the latest tick.
     pub is_shedding: bool,
+    /// The calls that have been shed since the server was last told.
+    pub shed_count: u32,
     /// The last two samples, the older one first.
     samples: [Sample; 2],
 }
@@ -124,7 +126,9 @@ impl<Token> ClientCore<Token> {
                 }
                 return;
             }
-            self.links[server as usize].load.detector.record_refusal(now);
+            let load = &mut self.links[server as usize].load;
+            load.detector.record_refusal(now);
+            load.shed_count += 1;
             self.counters.shed_count += 1 + self.calls.count_sharing_reads(index) as u64;
             self.fail_call(index, Cause::Overloaded, complete);
         }

@@ -224,7 +224,7 @@ impl Link {
         self.state = LinkState::Disconnected;
         self.generation = self.generation.wrapping_add(1);
         self.flush_count += 1;
-        (self.pacer, self.window, self.large_call_tag) = Default::default();
+        (self.pacer, self.window, self.load, self.large_call_tag) = Default::default();
         (self.input, self.output, self.output_offset) = (Vec::new(), Vec::new(), 0);
         (self.is_blocked, self.sent_count, self.probe_started_at) = (false, 0, None);
         self.failure_count = self.failure_count.saturating_add(1);

@@ -134,6 +134,9 @@ impl<Token> ClientCore<Token> {
         for server in 0..self.links.len() as ServerIndex {
             let link = &mut self.links[server as usize];
             link.load.update_state(link.get_backlog_count(), peak_call_count as u64, now);
+            if link.load.shed_count > 0 {
+                rushkv_resp::native::write_shed(&mut link.output, std::mem::take(&mut link.load.shed_count));
+            }
             while link.queue.peek().is_some_and(|&Reverse((_, tag))| self.calls.find_call(tag).is_none()) {
                 link.queue.pop();
             }

@@ -272,6 +272,7 @@ impl Cluster {
         for frame in frames {
             match frame {
                 ClientFrame::Call(call) => self.execute_call(server_index, call, &mut output),
+                ClientFrame::Shed(_) => {}
                 ClientFrame::Ping => native::write_pong(&mut output, wall_time, FeatureVersion::LATEST),
                 ClientFrame::Subscribe | ClientFrame::SubscribeMembers => {
                     connection.is_subscribed = true;

@@ -50,6 +50,7 @@ pub fn build_status(
     warnings.extend(describe_uncompared_stores(view));
     warnings.extend(list_space_warnings(view));
     warnings.extend(describe_expiring_certificates(view));
+    warnings.extend(describe_overload(view));
     let initial_manager_count = state.initial_size.manager_count;
     if managers.len() < initial_manager_count as usize {
         warnings.push(format!(
@@ -99,6 +100,24 @@ fn describe_expiring_certificates(view: &ClusterView) -> Option<String> {
          every process",
         join_addresses(view, &stores),
         lifetimes.into_iter().min()?.div_ceil(3600)
+    ))
+}
+
+fn describe_overload(view: &ClusterView) -> Option<String> {
+    let (mut stores, mut user_rates) = (Vec::new(), std::collections::BTreeMap::<&str, u64>::new());
+    for (&id, store) in view.stores.iter().filter(|(_, store)| !store.details.shed_rates.is_empty()) {
+        stores.push(id);
+        store
+            .details
+            .shed_rates
+            .iter()
+            .for_each(|(user, rate)| *user_rates.entry(user).or_default() += u64::from(*rate));
+    }
+    let (user, _) = user_rates.iter().max_by_key(|(_, rate)| **rate)?;
+    Some(format!(
+        "{} requests per second are shed on {}, most of them of the user {user}; it exceeds its limits or their capacity",
+        user_rates.values().sum::<u64>(),
+        join_addresses(view, &stores)
     ))
 }
 

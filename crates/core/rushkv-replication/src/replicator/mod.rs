@@ -60,6 +60,8 @@ const MAX_WALL_CLOCK_ATTEMPTS: usize = 4;
 /// In each turn the server passes on frames and job outputs, calls [`Self::run_timers`], and finally
 /// [`Self::flush_output`]. It drains [`Self::poll_notification`] before it executes a request.
 pub struct Replicator {
+    /// The requests of each user that have been shed since the last report.
+    shed_counts: std::collections::BTreeMap<String, u64>,
     pub(crate) context: Context,
     pub(crate) replicas: Replicas,
     pub(crate) apply_payloads: ApplyPayloads,
@@ -114,6 +116,7 @@ impl Replicator {
         let member = Member { store: recovered.store.unwrap_or(StoreId(random.draw_u64())), incarnation: 0 };
         let mut replicator = Self {
             boot_id: random.draw_u64(),
+            shed_counts: Default::default(),
             context: Context::new(settings, member, SharedLog::new(log, recovered.map), random),
             replicas: Replicas::default(),
             map_relay: MapRelay::default(),

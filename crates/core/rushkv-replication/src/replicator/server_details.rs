@@ -12,6 +12,14 @@ impl Replicator {
         self.context.settings.certificate_expiry_s = expiry_s;
     }
 
+    /// Records that `count` requests of `user` have been shed under overload.
+    pub fn record_shed_requests(&mut self, user: &str, count: u64) {
+        match self.shed_counts.get_mut(user) {
+            Some(total) => *total += count,
+            None => _ = self.shed_counts.insert(user.to_owned(), count),
+        }
+    }
+
     /// Returns the details of the last `interval`, and resets their counters.
     pub(super) fn collect_details(&mut self, interval: Duration) -> ServerDetails {
         let mut backup_read_rates = Vec::new();
@@ -25,6 +33,8 @@ impl Replicator {
         let lifetime_s =
             expiry_s.map(|time| time.saturating_sub(clock.wall.get_local_time(clock.now) / 1000));
         let certificate_lifetime_s = lifetime_s.filter(|seconds| *seconds <= CERTIFICATE_WARNING_SECONDS);
-        ServerDetails { backup_read_rates, certificate_lifetime_s }
+        let shed_counts = std::mem::take(&mut self.shed_counts).into_iter();
+        let shed_rates = shed_counts.map(|(user, count)| (user, compute_rate(interval, count))).collect();
+        ServerDetails { shed_rates, backup_read_rates, certificate_lifetime_s }
     }
 }

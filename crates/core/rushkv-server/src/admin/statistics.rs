@@ -25,6 +25,8 @@ pub struct ServerCounters {
     pub refusals: u64,
     /// `OVERLOADED` replies.
     pub shed_commands: u64,
+    /// Those, and the calls that native clients have shed for this server.
+    pub shed_requests: u64,
     /// `UNCERTAIN` replies to writes that the client cannot retry safely.
     pub uncertain_writes: u64,
     /// Failed authentication attempts.
@@ -95,7 +97,11 @@ impl ServerStatistics {
             counter("writes", "Requests that made a log entry.", counters.writes),
             counter("redirects", "Requests sent to another primary.", counters.redirects),
             counter("refusals", "Requests refused with TRYAGAIN.", counters.refusals),
-            counter("shed_commands", "Commands refused with OVERLOADED.", counters.shed_commands),
+            counter(
+                "shed_requests",
+                "Requests that the server or a native client has shed.",
+                counters.shed_requests,
+            ),
             counter("uncertain_writes", "Writes answered with UNCERTAIN.", counters.uncertain_writes),
             counter("authentication_failures", "Failed authentications.", counters.authentication_failures),
             counter("client_input_bytes", "Bytes received from clients.", counters.input_bytes),

@@ -14,7 +14,7 @@ use rushkv_types::driver::{ConnectionId, Host};
 use rushkv_types::{Duration, FeatureVersion, Instant};
 
 use super::user_accounts::{UserAccounts, get_account_index};
-use crate::frontend::connection::Connection;
+use crate::frontend::connection::{Connection, Identity};
 use crate::{Server, User};
 
 /// The size of the replies of reads after which a round ends, if other connections wait.
@@ -47,6 +47,24 @@ pub(crate) struct ConnectionSchedule {
     position: Position,
     finish_time: VirtualTime,
     load_reported_at: Instant,
+    /// The first and the last of the latest reads, if each has left input in the socket.
+    full_read_times: Option<(Instant, Instant)>,
+}
+
+impl ConnectionSchedule {
+    #[inline]
+    pub(crate) fn record_read(&mut self, is_full: bool, now: Instant) {
+        self.full_read_times = is_full.then(|| (self.full_read_times.map_or(now, |(first, _)| first), now));
+    }
+
+    /// Returns whether input has waited in the connection or in its socket for a whole [`LOAD_REPORT_INTERVAL`].
+    #[inline]
+    fn has_standing_backlog(&self, now: Instant) -> bool {
+        self.input.get_backlog_duration(now) >= LOAD_REPORT_INTERVAL
+            || (self.full_read_times).is_some_and(|(first, last)| {
+                last - first >= LOAD_REPORT_INTERVAL && last > self.load_reported_at
+            })
+    }
 }
 
 /// The limits of one round.
@@ -120,7 +138,7 @@ impl Scheduler {
     #[inline]
     pub(crate) fn report_load(&self, connection: &mut Connection, now: Instant) {
         let schedule = &mut connection.schedule;
-        let has_backlog = schedule.input.get_backlog_duration(now) >= LOAD_REPORT_INTERVAL
+        let has_backlog = schedule.has_standing_backlog(now)
             || (self.is_storage_busy && connection.parked_count >= STORAGE_BACKLOG_CALL_COUNT);
         if has_backlog
             && self.reports_load
@@ -271,6 +289,14 @@ impl Server {
             .copied()
             .collect();
         ids.into_iter().for_each(|id| self.run_round(host, id, Position::Throttled));
+    }
+
+    /// Counts requests of `identity` that this server or its native client has shed.
+    pub(crate) fn record_shed_requests(&mut self, identity: Identity, count: u64) {
+        let account = self.clients.scheduler.accounts.get_account(identity);
+        account.shed_count += count;
+        self.counters.shed_requests += count;
+        self.replicator.record_shed_requests(&account.name, count);
     }
 
     /// Returns the time at which a throttled connection may continue.

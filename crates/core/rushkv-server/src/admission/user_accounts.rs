@@ -23,7 +23,7 @@ struct CommandUsage {
 /// The usage and the limits of one user on this server.
 #[derive(Default)]
 pub(crate) struct UserAccount {
-    name: String,
+    pub name: String,
     /// The limiters of the commands and of the bytes, if the user has any limit.
     limiters: Option<[RateLimiter; 2]>,
     /// The time from which both permit further work.
@@ -31,6 +31,8 @@ pub(crate) struct UserAccount {
     /// The connections that wait for `ready_at`, in their order.
     pub throttled_connections: VecDeque<ConnectionId>,
     pub throttle_count: u64,
+    /// The requests that this server or a native client has shed.
+    pub shed_count: u64,
     /// By the index of the command. It is empty until the first one.
     commands: Vec<CommandUsage>,
     input_bytes: u64,
@@ -164,9 +166,9 @@ impl UserAccounts {
                     account.throttle_count,
                 ),
                 (
-                    "user_shed_commands",
-                    "Commands of a user that got OVERLOADED.",
-                    commands.iter().map(|(_, usage)| usage.shed_count).sum(),
+                    "user_shed_requests",
+                    "Requests of a user that the server or a native client has shed.",
+                    account.shed_count,
                 ),
             ];
             report.defer_metrics(move |report| {

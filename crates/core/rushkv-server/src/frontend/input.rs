@@ -63,6 +63,7 @@ impl Server {
         if connection.barrier == Barrier::Closing {
             return;
         }
+        connection.schedule.record_read(bytes.len() >= self.settings.full_read_bytes, self.now);
         connection.pipelines.record_input(host, id, bytes.len(), !connection.input.is_empty(), self.now);
         let is_idle = connection.input.is_empty()
             && connection.output.get_reservation_count() + connection.output.get_sendable_bytes() == 0;
@@ -255,6 +256,7 @@ impl Server {
         host.count_event("server_command_shed");
         self.counters.shed_commands += 1;
         self.clients.scheduler.accounts.get_account(caller.identity).record_shed_command(command);
+        self.record_shed_requests(caller.identity, 1);
         true
     }
 
@@ -351,6 +353,7 @@ impl Server {
                     self.now = host.read_clock();
                 }
             }
+            ClientFrame::Shed(call_count) => self.record_shed_requests(caller.identity, call_count.into()),
             ClientFrame::Ping => {
                 let wall_time = self.replicator.get_wall_time(self.now);
                 let connection = self.clients.modify_connection(caller.id).expect("the caller is connected");

@@ -66,6 +66,9 @@ pub struct Hardware {
     pub disk_bytes_per_us: u64,
     /// The CPU time of one input or one output of the event loop.
     pub event_cost_ns: u64,
+    /// The further CPU time before each clock reading. A server takes one for each request that it executes.
+    #[serde(default)]
+    pub execution_cost_ns: u64,
     /// The bytes that a server can have in flight to one client before its writes are short.
     pub socket_buffer_bytes: usize,
     /// The percentage of stream writes that arrive in two fragments.

@@ -393,7 +393,7 @@ impl Turn {
 
 impl Host for Turn {
     fn read_clock(&mut self) -> Instant {
-        self.cursor += 20;
+        self.cursor += 20 + self.hardware.execution_cost_ns;
         let call_time = self.cursor;
         let is_stale = self.clock_freeze.is_some() && self.apply_clock_freeze();
         self.clock.read_monotonic(if is_stale { call_time } else { self.cursor })

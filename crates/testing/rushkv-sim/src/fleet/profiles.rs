@@ -38,6 +38,7 @@ impl HardwareProfile {
             read_latency_us: 30,
             disk_bytes_per_us: 1_000,
             event_cost_ns: 4_000,
+            execution_cost_ns: 0,
             socket_buffer_bytes: 1 << 20,
             fragmentation_percent: 0,
             calibration: Some(Calibration {

@@ -29,6 +29,7 @@ const HARDWARE: Hardware = Hardware {
     read_latency_us: 100,
     disk_bytes_per_us: 1_000,
     event_cost_ns: 1_000,
+    execution_cost_ns: 0,
     socket_buffer_bytes: 64 << 10,
     fragmentation_percent: 0,
     calibration: None,

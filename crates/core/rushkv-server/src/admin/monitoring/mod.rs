@@ -236,7 +236,7 @@ impl Server {
             latencies: RequestKind::ALL.map(|kind| monitor.latencies.count_latencies(kind)),
             slow_counts: monitor.slow_counts,
             failure_count: self.counters.refusals
-                + self.counters.shed_commands
+                + self.counters.shed_requests
                 + self.counters.uncertain_writes,
         };
         let earlier = std::mem::replace(&mut monitor.recorded_totals, totals);
