@@ -81,7 +81,13 @@ impl Simulation {
                 removed_servers.push(server.clone());
                 self.repeat_admin_request(&AdminRequest::Abandon { server })?;
             }
-            result = self.execute_admin_request(&preview)?;
+            result = match self.execute_admin_request(&preview)? {
+                // A removal can let a partition recover by itself, which outdates `partitions`.
+                Ok(AdminReply::Error { message }) if message.contains("can recover without loss") => {
+                    Ok(AdminReply::Pending { message })
+                }
+                result => result,
+            };
         }
         if let Ok(AdminReply::Recovery { plan: Some(plan), .. }) = result {
             for &partition in &partitions {

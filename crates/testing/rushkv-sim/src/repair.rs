@@ -133,6 +133,7 @@ impl Simulation {
         let states: Vec<_> = partitions.iter().map(list_state).collect();
         let announcements = match self.force_recovery(partitions.clone())? {
             Ok(AdminReply::Recovery { is_applied: true, partitions, .. }) => partitions,
+            Ok(AdminReply::Pending { .. }) => return Ok(Vec::new()),
             result => {
                 let message =
                     format!("the recovery of {partitions:?} returned {result:?} directly after its preview");

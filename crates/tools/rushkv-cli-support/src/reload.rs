@@ -45,8 +45,7 @@ pub fn start_reloader(
 pub fn describe_reload(report: &mut Report) {
     let help = "1 if the latest SIGHUP found invalid credentials, and the previous ones are still in use.";
     report.add_gauge("credentials_reload_failed", help, HAS_RELOAD_FAILED.load(Relaxed));
-    if let Some(expiry) = SECURITY.get().and_then(Security::find_certificate_expiry) {
-        let help = "The Unix time from which the loaded certificate permits no new connection.";
-        report.add_gauge("certificate_expiry_timestamp_seconds", help, expiry);
-    }
+    let help = "The Unix time from which the loaded certificate permits no new connection; huge without TLS.";
+    let expiry = SECURITY.get().and_then(Security::find_certificate_expiry);
+    report.add_gauge("certificate_expiry_timestamp_seconds", help, expiry.unwrap_or(i64::MAX as u64));
 }
