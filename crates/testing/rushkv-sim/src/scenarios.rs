@@ -83,6 +83,10 @@ pub enum Scenario {
     Fleet3000,
     /// 1,000 servers with 16,384 partitions and all managers lose power, and start at the same moment.
     FullRestart,
+    /// Like `fleet`, but always on `small-machines` with one server per host, and with the targets for those.
+    SmallMachines,
+    /// One key receives more requests than its server can execute.
+    HotServer,
 }
 
 /// The size of a fleet scenario.
@@ -164,13 +168,19 @@ impl Scenario {
             // At the peak rate, 30 minutes take hours to simulate.
             (Self::Endurance, FleetSize::Full) => (5, 300, 2_048, 21_250, 1_500_000_000),
             (Self::Endurance, FleetSize::Small) => (3, 12, 96, 12_000, 150_000_000),
+            (Self::SmallMachines, FleetSize::Small) => (3, 18, 123, 51_000, 150_000_000),
+            // The processors are slowed down as much as the rate.
+            (Self::HotServer, FleetSize::Full) => (5, 300, 2_048, 42_500, 1_500_000_000),
+            (Self::HotServer, FleetSize::Small) => (3, 18, 123, 2_550, 150_000_000),
             (_, FleetSize::Full) => (5, 300, 2_048, 850_000, 1_500_000_000),
             (_, FleetSize::Small) => (3, 12, 96, 24_000, 150_000_000),
         };
         let server_count = options.servers.map_or(server_count, usize::from);
         let joining_server_count = if self == Self::ScaleOut { (server_count / 10).max(3) } else { 0 };
-        let mut hardware = options.hardware.create_hardware();
-        if self == Self::Overload {
+        let profile =
+            if self == Self::SmallMachines { HardwareProfile::SmallMachines } else { options.hardware };
+        let mut hardware = profile.create_hardware();
+        if matches!(self, Self::Overload | Self::HotServer) {
             crate::fleet::slow_down_processors(&mut hardware);
         }
         // Scenarios about a single copy move every byte through the product's code.
@@ -195,9 +205,7 @@ impl Scenario {
                 size: options.size,
                 rate_ops_per_s: options.rate.unwrap_or(rate),
                 duration_s: options.duration,
-                client_count: options
-                    .clients
-                    .map_or(options.hardware.count_clients(server_count), usize::from),
+                client_count: options.clients.map_or(profile.count_clients(server_count), usize::from),
                 joining_server_count,
                 padding: Padding { replica_bytes, scale },
             }),

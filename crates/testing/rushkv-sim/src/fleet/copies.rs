@@ -54,7 +54,7 @@ impl Fleet<'_> {
     pub(super) fn run_partition_copy(&mut self) -> ScriptResult {
         let partition = self.watched_partitions[0];
         if self.benchmark.size == FleetSize::Small {
-            self.add_hot_writes(partition);
+            self.add_hot_writes(partition, 0.1);
             // The balancer would leave the primary of the hot partition no other partition to send.
             self.execute_admin_request(&AdminRequest::SetBalancePaused { is_paused: true })?;
         }
@@ -95,14 +95,14 @@ impl Fleet<'_> {
         Ok(())
     }
 
-    /// Makes about a tenth of the requests write one key of `partition`.
-    fn add_hot_writes(&mut self, partition: PartitionId) {
+    /// Adds writes of one key of `partition`, whose rate is `share` times that of the other requests.
+    pub(super) fn add_hot_writes(&mut self, partition: PartitionId, share: f64) {
         let (workload, partition_count) = (&mut self.traffic.0, self.plan.topology.partition_count);
         let template = workload.services[0].clone();
         let operations = OperationWeights { read: 0.0, ..template.operations };
         let mut services = (0..).map(|index| Service {
             name: format!("hot-{index}"),
-            share: 0.1,
+            share,
             key_count: 1,
             operations,
             ..template.clone()

@@ -1,6 +1,6 @@
 //! What a period without faults costs: packets, confirmations by the manager, and the use of each kind of resource.
 
-use super::{Fleet, ScriptResult};
+use super::{Bound, Fleet, ScriptResult};
 use crate::clients::WindowResult;
 use crate::driver::Time;
 
@@ -17,7 +17,11 @@ struct Totals {
 
 impl Fleet<'_> {
     /// Measures all requests for `duration`, and adds the figures of their costs.
-    pub(super) fn measure_costs(&mut self, duration: Time) -> ScriptResult<WindowResult> {
+    pub(super) fn measure_costs(
+        &mut self,
+        duration: Time,
+        packet_target: Option<Bound>,
+    ) -> ScriptResult<WindowResult> {
         let (window, first) = (self.open_window(true), self.read_totals());
         self.run_for(duration)?;
         let (last, result) = (self.read_totals(), self.close_window(window)?);
@@ -26,7 +30,7 @@ impl Fleet<'_> {
         let manager_share = (last.manager_read_count - first.manager_read_count) as f64 / read_count;
         self.require_at_most("reads_confirmed_by_manager_percent", 100.0 * manager_share, 1.0);
         let packet_count = (last.packet_count - first.packet_count) as f64;
-        self.add_figure("packets_per_request", packet_count / (read_count + write_count), None);
+        self.add_figure("packets_per_request", packet_count / (read_count + write_count), packet_target);
         let resources = ["manager_loop", "server_loop", "packet_queue"]
             .into_iter()
             .zip(first.busy_times)

@@ -141,6 +141,8 @@ impl Fleet<'_> {
             Scenario::PowerLoss => self.run_power_loss(),
             Scenario::OverlappingRestarts => self.run_overlapping_restarts(),
             Scenario::Fleet1000 | Scenario::Fleet3000 => self.run_large_fleet(),
+            Scenario::SmallMachines => self.run_small_machines(),
+            Scenario::HotServer => self.run_hot_server(),
             Scenario::FullRestart => self.run_full_restart(),
         }
     }
@@ -165,8 +167,9 @@ impl Fleet<'_> {
         load.stop_arrivals();
         self.simulation.clients.set_load_enabled(world, false);
         let result = self.close_window(window)?;
-        // The overload scenario exceeds the clients' queues on purpose.
-        let target = (self.benchmark.scenario != Scenario::Overload).then_some(Bound::AtMost(0.0));
+        // These scenarios exceed the capacity on purpose.
+        let target = (!matches!(self.benchmark.scenario, Scenario::Overload | Scenario::HotServer))
+            .then_some(Bound::AtMost(0.0));
         self.add_figure("failed_request_count", result.count_failures() as f64, target);
         self.report.measurement = result.measurement;
         let servers = &self.simulation.world.machines[self.plan.topology.manager_count..];

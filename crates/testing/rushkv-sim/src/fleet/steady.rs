@@ -3,13 +3,15 @@
 use rushkv_check::report::Summary;
 
 use super::profiles::PROCESSOR_SLOWDOWN;
-use super::{Fleet, ScriptResult};
+use super::{Bound, Fleet, ScriptResult};
 use crate::driver::{MILLISECOND, SECOND, Time};
 
 /// The p99 of the reads above which a rate is beyond the peak.
 const SATURATION_LATENCY_MS: f64 = 5.0;
 /// The same without a lease. A read then takes four turns instead of one, and exceeds 5 ms far below the peak.
 const CONFIRMED_SATURATION_LATENCY_MS: f64 = 4.0 * SATURATION_LATENCY_MS;
+/// The rate at which the slowed processor of one server cannot keep up.
+const HOT_KEY_RATE: u64 = 16_000;
 
 impl Fleet<'_> {
     pub(super) fn run_peak(&mut self) -> ScriptResult {
@@ -22,7 +24,7 @@ impl Fleet<'_> {
 
     fn run_without_faults(&mut self, duration: Time) -> ScriptResult {
         self.start_load(duration)?;
-        let result = self.measure_costs(duration)?;
+        let result = self.measure_costs(duration, None)?;
         let counters = self.take_counters();
         self.require_low_latency(&result);
         self.require_at_most("failover_count", counters.failovers as f64, 0.0);
@@ -33,6 +35,61 @@ impl Fleet<'_> {
             result.compute_imbalance(self.plan.topology.server_count),
             None,
         );
+        Ok(())
+    }
+
+    /// The load starts at its full rate, on new connections and untrained timeouts, so its start is measured separately.
+    pub(super) fn run_small_machines(&mut self) -> ScriptResult {
+        let duration = self.select_steady_duration(3, 2);
+        self.start_load(duration + 4 * SECOND)?;
+        let start = self.measure_for(2 * SECOND)?.summary;
+        let start_counters = self.take_counters();
+        self.add_figure("start_read_p99_ms", start.reads.latency.p99_ms, None);
+        self.add_figure("start_failover_count", start_counters.failovers as f64, None);
+        let (summary, counters) =
+            (self.measure_costs(duration, Some(Bound::AtMost(3.0)))?.summary, self.take_counters());
+        self.add_figure("read_p50_ms", summary.reads.latency.p50_ms, None);
+        self.require_at_most("read_p99_ms", summary.reads.latency.p99_ms, 40.0);
+        self.add_figure("write_p50_ms", summary.writes.latency.p50_ms, None);
+        self.add_figure("write_p99_ms", summary.writes.latency.p99_ms, None);
+        self.add_figure("failover_count", counters.failovers as f64, None);
+        self.add_figure("eviction_count", counters.evictions as f64, None);
+        Ok(())
+    }
+
+    /// Saturates the primary of one partition for 5 s, and measures the partitions that it has no part in.
+    pub(super) fn run_hot_server(&mut self) -> ScriptResult {
+        self.report.notes.push(format!("the processors are {PROCESSOR_SLOWDOWN} times slower"));
+        self.start_load(30 * SECOND)?;
+        self.run_for(2 * SECOND)?;
+        let baseline = self.measure_for(2 * SECOND)?.summary;
+        self.take_counters();
+        let (normal_traffic, partition) = (self.traffic.clone(), self.watched_partitions[0]);
+        let primary = self.get_configuration(partition).primary.store;
+        let (window, own_partitions) = (self.open_window(true), self.list_partitions(primary));
+        own_partitions
+            .iter()
+            .for_each(|&partition| self.get_load().set_partition_included(window, partition, false));
+        self.add_marker(format!("one key receives {HOT_KEY_RATE} writes per second"));
+        self.add_hot_writes(partition, HOT_KEY_RATE as f64 / normal_traffic.1 as f64);
+        self.set_rate(normal_traffic.1 + HOT_KEY_RATE);
+        let machine = self.find_machine(primary);
+        let earlier_time = self.simulation.world.machines[machine].busy_time;
+        self.run_for(5 * SECOND)?;
+        let busy_time = self.simulation.world.machines[machine].busy_time - earlier_time;
+        self.traffic = normal_traffic;
+        self.apply_traffic();
+        let (others, counters) = (self.close_window(window)?, self.take_counters());
+        self.add_figure("hot_server_loop_percent", 100.0 * busy_time as f64 / (5 * SECOND) as f64, None);
+        self.require_at_most("other_failed_request_count", others.count_failures() as f64, 0.0);
+        self.add_figure(
+            "other_read_p99_ratio",
+            others.summary.reads.latency.p99_ms / baseline.reads.latency.p99_ms,
+            None,
+        );
+        self.require_at_most("failover_count", counters.failovers as f64, 0.0);
+        self.add_figure("eviction_count", counters.evictions as f64, None);
+        self.add_figure("role_swap_count", counters.role_swaps as f64, None);
         Ok(())
     }
 
