@@ -107,6 +107,11 @@ pub trait Host {
     /// Takes a reading of the wall clock, which may jump in either direction.
     fn read_wall_clock(&mut self) -> WallTime;
 
+    /// Returns the CPU time that the node's thread has used, if the driver measures it.
+    fn read_cpu_time(&mut self) -> Option<crate::Duration> {
+        None
+    }
+
     /// Sends `frame` to the node at `address`. Frames may be lost, duplicated or reordered, never altered.
     fn send_frame(&mut self, address: &str, lane: FrameLane, frame: &[u8]);
 

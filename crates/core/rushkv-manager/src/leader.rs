@@ -386,6 +386,9 @@ impl Leader {
     ) -> ManagerReply {
         let (map, mut extensions) = (&consensus.get_state().map, Extensions::default());
         map.get_versions().write_to(&mut extensions);
+        if self.liveness.outliers.is_excluded(sender) {
+            extensions.set(&rushkv_types::starvation::Exclusion);
+        }
         ManagerReply::Heartbeat {
             store: sender.store,
             sent_at,

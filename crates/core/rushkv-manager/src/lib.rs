@@ -35,7 +35,7 @@ mod liveness;
 mod load;
 mod lost_replies;
 mod manager;
-mod primary_limits;
+mod outliers;
 mod publisher;
 mod reach;
 mod rebuild;

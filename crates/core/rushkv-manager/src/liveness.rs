@@ -6,6 +6,7 @@ use std::sync::Arc;
 use rushkv_placement::Availability;
 use rushkv_types::control::{Heartbeat, LogDetails, LogSuffix, ReplicaPosition, StoreReport};
 use rushkv_types::server_details::ServerDetails;
+use rushkv_types::starvation::CpuDeficit;
 use rushkv_types::superseded::{SalvagedReplicas, SupersededReplica, SupersededReplicas};
 use rushkv_types::{ClusterMap, Duration, EntryId, Instant, Member, PartitionId, StoreId};
 
@@ -15,7 +16,7 @@ use crate::broken_links::{BrokenLinks, LinkView};
 use crate::leader::HEARTBEAT_WINDOW;
 use crate::link_checks::LinkChecks;
 use crate::load::LoadTable;
-use crate::primary_limits::{PrimaryLimits, StoreSample};
+use crate::outliers::{Outliers, StoreSample};
 
 /// Reports that follow the previous one sooner than this are not load samples.
 const MIN_SAMPLE_INTERVAL: Duration = Duration::from_millis(700);
@@ -62,6 +63,7 @@ struct StoreActivity {
     salvaged: Arc<SalvagedReplicas>,
     backup_read_rate: u32,
     details: Arc<ServerDetails>,
+    cpu_deficit: CpuDeficit,
     has_clock_disagreement: bool,
     /// Sorted by partition.
     positions: Arc<[ReplicaPosition]>,
@@ -135,7 +137,7 @@ impl StoreView {
 pub struct Liveness {
     stores: BTreeMap<StoreId, StoreActivity>,
     pub loads: LoadTable,
-    primary_limits: PrimaryLimits,
+    pub outliers: Outliers,
     saturated_since: Instant,
     pub accusations: Accusations,
     broken_links: BrokenLinks,
@@ -156,7 +158,7 @@ impl Liveness {
         Self {
             stores: BTreeMap::new(),
             loads: LoadTable::default(),
-            primary_limits: PrimaryLimits::default(),
+            outliers: Outliers::default(),
             saturated_since: Instant::ZERO,
             accusations: Accusations::default(),
             broken_links: BrokenLinks::default(),
@@ -230,6 +232,8 @@ impl Liveness {
         positions.sort_by_key(|position| position.partition);
         let mut is_urgent = !positions.is_empty();
         activity.positions = positions.into();
+        activity.cpu_deficit = heartbeat.extensions.get().ok().flatten().unwrap_or_default();
+        is_urgent |= activity.cpu_deficit >= CpuDeficit::STARVED && !activity.report.primaries.is_empty();
         activity.log_details = Arc::new(heartbeat.log_details);
         activity.log_suffixes = Arc::new(heartbeat.log_suffixes.into_iter().collect());
         if let Ok(salvaged) = heartbeat.extensions.get() {
@@ -302,13 +306,15 @@ impl Liveness {
 
     /// Returns the largest number of primaries for each store that is slower than the others.
     pub fn update_primary_limits(&mut self, now: Instant) -> BTreeMap<StoreId, usize> {
-        let stores =
-            self.stores.iter().filter(|(_, activity)| now - activity.working_at < self.absence_timeout);
+        let stores = self
+            .stores
+            .iter()
+            .filter(|(_, activity)| activity.heard_at.is_some_and(|time| now - time < self.absence_timeout));
         let samples = stores.map(|(&store, activity)| {
             let member = Member { store, incarnation: activity.incarnation };
-            StoreSample::new(member, &activity.report, activity.backup_read_rate)
+            StoreSample::new(member, &activity.report, activity.backup_read_rate, activity.cpu_deficit)
         });
-        self.primary_limits.update_limits(&samples.collect::<Vec<_>>(), now)
+        self.outliers.update_limits(&samples.collect::<Vec<_>>(), now)
     }
 
     /// Returns whether the cluster is overloaded. The rates then show capacities, not the demand. Only the

@@ -9,7 +9,7 @@
 //! | Repair | a target is lost or draining, or fewer than two work | missing replicas |
 //! | Spread | two replicas share a host or a zone | pairs in one host, then in one zone |
 //! | Space | the replicas of a store exceed 80% of its disk | the bytes above that limit |
-//! | Primary limit | a slow store exceeds its limit | the primaries above that limit |
+//! | Primary limit | a slow store differs from its limit | the distance from that limit |
 //! | Primary load | a store exceeds the load limit by a margin | the sorted loads above the limit |
 //! | Primary count | two stores differ by two primaries | the sum of squared primary counts |
 //! | Group | a replica is outside its partition's placement group | the replicas outside their groups |
@@ -80,7 +80,7 @@ pub struct PlanInput<'a> {
     pub disks: &'a BTreeMap<StoreId, DiskSpace>,
     /// The load, indexed by partition. Missing partitions have none.
     pub loads: &'a [PartitionLoad],
-    /// The largest number of primaries of each store that is slower than the others. Such a store receives none.
+    /// The largest number of primaries of each store that is slower than the others. Load moves none to it.
     pub primary_limits: &'a BTreeMap<StoreId, usize>,
     /// Evicted stores that still hold a partition's data.
     pub former_members: &'a BTreeMap<PartitionId, Vec<StoreId>>,

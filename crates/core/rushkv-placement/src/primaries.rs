@@ -63,6 +63,7 @@ pub fn balance_primaries(model: &mut Model) {
     let mut balancer =
         Balancer { model, limit: u64::MAX, free_swap_count, incoming_counts, examined_count: 0 };
     (0..balancer.model.stores.len()).for_each(|store| balancer.enforce_primary_limit(store));
+    (0..balancer.model.stores.len()).for_each(|store| balancer.fill_primary_limit(store));
     let limit = compute_load_limit(balancer.model, &stores);
     balancer.limit = limit;
     stores.sort_by_key(|store| Reverse(balancer.model.stores[*store].load));
@@ -160,6 +161,27 @@ impl Balancer<'_> {
                 receivers.min_by_key(|store| (stores[*store].load, stores[*store].primaries.len()));
             if let Some(receiver) = receiver.filter(|_| partition.is_settled) {
                 self.record_path(&[(index, receiver)], MoveReason::PrimaryLoad);
+            }
+        }
+    }
+
+    /// Gives `receiver` the lightest primaries of stores that have more, until it has reached its limit.
+    fn fill_primary_limit(&mut self, receiver: usize) {
+        let store = &self.model.stores[receiver];
+        let Some(primary_limit) = store.primary_limit.filter(|_| store.is_balanced()) else { return };
+        let mut indexes = store.partitions.clone();
+        indexes.sort_by_key(|index| self.model.partitions[*index].load);
+        for index in indexes {
+            let (stores, partition) = (&self.model.stores, &self.model.partitions[index]);
+            let primary_count = stores[receiver].primaries.len();
+            if primary_count >= primary_limit || self.model.is_plan_full() {
+                return;
+            }
+            if partition.is_settled
+                && partition.members.contains(&receiver)
+                && stores[partition.primary].primaries.len() >= primary_count + 2
+            {
+                self.record_path(&[(index, receiver)], MoveReason::PrimaryCount);
             }
         }
     }

@@ -631,6 +631,7 @@ impl Node for Server {
         }
         let deadline = self.arrival_clock.finish_turn(started_at + turn_duration, deadline);
         self.record_turn(started_at + turn_duration, deadline);
+        self.replicator.measure_starvation(host, started_at..started_at + turn_duration, deadline);
         deadline
     }
 }

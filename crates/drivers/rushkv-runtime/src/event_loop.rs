@@ -131,6 +131,10 @@ impl Host for RuntimeHost {
         system::read_wall_clock()
     }
 
+    fn read_cpu_time(&mut self) -> Option<Duration> {
+        Some(system::read_cpu_time())
+    }
+
     fn send_frame(&mut self, address: &str, lane: FrameLane, frame: &[u8]) {
         self.peers.send_frame(address, lane, frame, &mut self.counters);
     }

@@ -14,11 +14,21 @@ const RESERVED_DESCRIPTOR_COUNT: u64 = 65_536;
 /// Reads `CLOCK_BOOTTIME`, which unlike `CLOCK_MONOTONIC` advances while the machine is suspended.
 #[inline]
 pub fn read_clock() -> Instant {
+    Instant(read_nanoseconds(libc::CLOCK_BOOTTIME))
+}
+
+/// Returns the CPU time of the calling thread.
+pub(crate) fn read_cpu_time() -> Duration {
+    Duration::from_nanos(read_nanoseconds(libc::CLOCK_THREAD_CPUTIME_ID))
+}
+
+#[inline]
+fn read_nanoseconds(clock: libc::clockid_t) -> u64 {
     let mut time = libc::timespec { tv_sec: 0, tv_nsec: 0 };
     // SAFETY: `time` is a valid destination.
-    let status = unsafe { libc::clock_gettime(libc::CLOCK_BOOTTIME, &mut time) };
-    assert_eq!(status, 0, "CLOCK_BOOTTIME is unavailable");
-    Instant(time.tv_sec as u64 * 1_000_000_000 + time.tv_nsec as u64)
+    let status = unsafe { libc::clock_gettime(clock, &mut time) };
+    assert_eq!(status, 0, "clock {clock} is unavailable");
+    time.tv_sec as u64 * 1_000_000_000 + time.tv_nsec as u64
 }
 
 #[inline]

@@ -67,6 +67,10 @@ pub enum Scenario {
     Endurance,
     /// One server freezes every second, and then another has a slow disk.
     FlappingServer,
+    /// One server pauses for 50 ms of every 100.
+    PausingServer,
+    /// One server loses three quarters of its core.
+    SlowServer,
     /// A third of the servers lose power for 65 to 70 s.
     ZoneLoss,
     /// All servers and managers lose power for 2 to 4 s.
@@ -180,6 +184,10 @@ impl Scenario {
         let profile =
             if self == Self::SmallMachines { HardwareProfile::SmallMachines } else { options.hardware };
         let mut hardware = profile.create_hardware();
+        if self == Self::SlowServer {
+            // The servers then use over a quarter of a core at a rate that the simulator can afford.
+            hardware.event_cost_ns *= 4;
+        }
         if matches!(self, Self::Overload | Self::HotServer) {
             crate::fleet::slow_down_processors(&mut hardware);
         }

@@ -57,6 +57,8 @@ define_scenario_tests! {
     new_servers_receive_few_copies: ScaleOut, "copy_count" > 50.0;
     swaps_even_out_the_primaries: Rebalance, "role_swap_count" > 20.0;
     balancer_follows_a_shift_and_then_settles: ShiftingLoad, "skewed_role_swap_count" > 0.0;
+    pausing_server_loses_its_roles_and_returns: PausingServer, "return_time_s" > 1.0;
+    slow_server_is_relieved_and_returns: SlowServer, "relief_ms" > 0.0;
     steady_load_causes_no_failover: Endurance, "write_p99_ms" > 0.0;
     unreliable_server_stops_causing_stalls: FlappingServer, "flapping_stalled_seconds_of_40" > 0.0;
     zone_loss_causes_no_copy: ZoneLoss, "outage_ms" > 25.0;

@@ -140,8 +140,15 @@ pub fn add_health(view: &ClusterView, plan: &Plan, mut status: ClusterStatus) ->
     let unfit_servers = status.servers.iter().filter(|server| server.state == "unfit");
     status.warnings.extend(unfit_servers.take(MAX_NAMED_SERVER_COUNT).map(|server| {
         format!(
-            "server {} runs but is unfit; its log names the cause, such as a disk or a link",
+            "server {} runs but is unfit; its log names the cause, such as a disk, a link or its CPU",
             server.address
+        )
+    }));
+    status.warnings.extend(view.primary_limits.iter().take(MAX_NAMED_SERVER_COUNT).map(|(store, limit)| {
+        format!(
+            "server {} is slower than the others, or has recently waited for a core, so it gets at most {limit} primaries. \
+             Check its CPU quota and the other load of its host",
+            view.state.get_address(*store)
         )
     }));
     if let Some(warning) = describe_clock_disagreement(view) {

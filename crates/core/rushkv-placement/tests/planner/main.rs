@@ -285,10 +285,15 @@ fn slow_store_keeps_only_its_limit_of_primaries_until_that_ends() {
     fleet.loads.iter_mut().for_each(|load| load.operation_rate = 500);
     fleet.run_until_settled();
     let slow_store = fleet.stores[0];
-    fleet.primary_limits.insert(slow_store, 2);
-    assert_eq!(fleet.run_until_settled().copy_count, 0);
-    let configurations = fleet.map.partitions.iter();
-    assert_eq!(configurations.filter(|configuration| configuration.primary.store == slow_store).count(), 2);
+    for limit in [2, 0, 5] {
+        fleet.primary_limits.insert(slow_store, limit);
+        assert_eq!(fleet.run_until_settled().copy_count, 0);
+        let configurations = fleet.map.partitions.iter();
+        assert_eq!(
+            configurations.filter(|configuration| configuration.primary.store == slow_store).count(),
+            limit
+        );
+    }
     fleet.primary_limits.clear();
     fleet.run_until_settled();
     assert_eq!(fleet.compute_count_spreads().0, 0);

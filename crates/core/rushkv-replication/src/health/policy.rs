@@ -26,6 +26,8 @@ pub(crate) struct Candidate {
     pub membership: Membership,
     pub health: Health,
     pub is_prompt: bool,
+    /// It has no CPU time to spare for a cold cache, and the primary has no greater need of relief.
+    pub is_busy: bool,
     pub is_log_replica: bool,
 }
 
@@ -140,13 +142,14 @@ fn choose_handover(view: &PrimaryView<'_>, kept: &[&Candidate]) -> Option<Change
     Some(Change { primary: successor.member, backups, reason: ChangeReason::Handover })
 }
 
-/// Swaps roles as the manager asks, or with any backup if the primary `must_leave`.
+/// Swaps roles as the manager asks once the successor is not busy, or with any backup if the primary `must_leave`.
 fn choose_role_swap(view: &PrimaryView<'_>, must_leave: bool) -> Option<Change> {
     let configuration = view.configuration;
     let backups = view.candidates.iter().filter(|candidate| candidate.membership == Membership::Backup);
     let mut successors = backups.filter(|backup| !backup.is_log_replica && backup.health.is_working());
-    let preferred =
-        successors.clone().find(|backup| Some(backup.member.store) == configuration.preferred_primary);
+    let preferred = successors
+        .clone()
+        .find(|backup| Some(backup.member.store) == configuration.preferred_primary && !backup.is_busy);
     let primary = preferred.or_else(|| successors.next().filter(|_| must_leave))?.member;
     let backups = configuration.iter_members().filter(|&member| member != primary).collect();
     Some(Change { primary, backups, reason: ChangeReason::RoleSwap })
@@ -196,7 +199,7 @@ mod tests {
 
     /// Parses one word per follower, for the stores 1, 2 and so on. Its letters are the membership, the health, `l` for
     /// a log replica, `e` if the search is over, `a` if a successor is awaited,
-    /// `x` for a store that is no target, and `?` for one that is not prompt.
+    /// `p` for the preferred primary, `b` for a busy one, `x` for a store that is no target, and `?` for one that is not prompt.
     fn choose_for(fitness: Fitness, followers: &str) -> String {
         let parse_candidate = |(store, word): (u64, &str)| Candidate {
             member: create_member(store),
@@ -205,6 +208,7 @@ mod tests {
             health: [Health::Healthy, Health::Flapping, Health::Slow, Health::Unreachable]
                 ["HFSU".find(&word[1..2]).unwrap()],
             is_prompt: !word.contains('?'),
+            is_busy: word.contains('b'),
             is_log_replica: word.contains('l'),
         };
         let words = || (1..).zip(followers.split(' '));
@@ -219,7 +223,7 @@ mod tests {
             backups: backups.map(|backup| backup.member).collect(),
             log_replicas: Vec::from_iter((fitness == Fitness::LogReplica).then_some(StoreId(0))),
             targets: targets.chain([StoreId(0)]).collect(),
-            preferred_primary: None,
+            preferred_primary: words().find(|(_, word)| word.contains('p')).map(|(store, _)| StoreId(store)),
             extensions: Default::default(),
             committed: EntryId::default(),
         };
@@ -251,6 +255,8 @@ mod tests {
             (Fitness::Fit, "BH PU", "Eviction [0, 1]"),
             (Fitness::Fit, "BH BHx BH", "Retirement [0, 1, 3]"),
             (Fitness::Fit, "BH BHx BHl", ""),
+            (Fitness::Fit, "BH BHp", "RoleSwap [2, 0, 1]"),
+            (Fitness::Fit, "BH BHpb", ""),
             (Fitness::RecentlyUnfit, "BH BH", "Handover [1, 2]"),
             (Fitness::RecentlyUnfit, "BH", ""),
             (Fitness::Unfit, "BH", "Handover [1, 0]"),

@@ -4,6 +4,7 @@ use super::classifier::HealthRecord;
 use super::disk::DiskMonitor;
 use super::engine::EngineMonitor;
 use super::saturation::SaturationDetector;
+use super::starvation::StarvationMeter;
 use crate::clock::RunTime;
 use rushkv_types::Duration;
 use rushkv_types::storage::StorageError;
@@ -20,6 +21,9 @@ pub(crate) struct ServerHealth {
     pub disk: DiskMonitor,
     pub engine: EngineMonitor,
     pub saturation: SaturationDetector,
+    pub starvation: StarvationMeter,
+    /// The latest answer of a manager has told this server to leave while it lacks CPU time.
+    pub is_excluded: bool,
 
     /// The timeout of a peer that has shown no latency of its own.
     pub common_timeout: Duration,

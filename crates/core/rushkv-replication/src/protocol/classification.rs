@@ -175,8 +175,10 @@ impl Context {
             self.checkpoint.logged_bytes += self.log.append_probe(now);
         }
         let is_engine_stalled = self.detect_stalled_engine();
+        let is_starved = self.health.is_excluded && self.health.starvation.get_deficit().is_some();
         let is_unfit = disk_health != Health::Healthy
             || is_engine_stalled
+            || is_starved
             || oldest_unsynced.is_some_and(|(batch, _)| batch <= self.log.late_batch)
             || self.health.is_stopping
             || self.health.failure.is_some()
@@ -186,7 +188,7 @@ impl Context {
         if is_unfit == self.health.unfit_since.is_some() {
             return false;
         }
-        tracing::info!(is_unfit, ?disk_health, is_engine_stalled, "fitness changed");
+        tracing::info!(is_unfit, ?disk_health, is_engine_stalled, is_starved, "fitness changed");
         if is_engine_stalled {
             self.count_event("replication_engine_stalled");
         }

@@ -5,6 +5,7 @@
 //! every entry that may have committed, and commits and leases need it from then on.
 
 use rushkv_types::control::{ChangeReason, Proposal};
+use rushkv_types::starvation::CpuDeficit;
 use rushkv_types::{Duration, Epoch, Instant, StoreId, Version};
 use smallvec::SmallVec;
 
@@ -238,6 +239,8 @@ fn describe_candidate(follower: &Progress, state: &ReplicaState, context: &Conte
         membership,
         health: peer.health,
         is_prompt: peer.health != Health::Unreachable && peer.monitor.is_prompt(context.get_run_time()),
+        is_busy: peer.monitor.report.is_saturated
+            && context.health.starvation.get_deficit() < Some(CpuDeficit::STARVED),
         is_log_replica: follower.is_log_replica(state, context),
     }
 }

@@ -15,6 +15,7 @@ use rushkv_types::control::{
 use rushkv_types::driver::{FrameLane, Host};
 use rushkv_types::frame::{FrameError, FrameKind, encode_frame};
 use rushkv_types::server_details::ServerDetails;
+use rushkv_types::starvation::Exclusion;
 use rushkv_types::survey::LOST_HISTORY_INCREMENT;
 use rushkv_types::{Address, ClusterId, Epoch, MapDelta, PartitionId, StoreId, StoreState, Version};
 
@@ -127,6 +128,7 @@ impl Replicator {
             return;
         };
         link_check_id.inspect(|&id| self.start_link_check(id));
+        self.context.health.is_excluded = matches!(extensions.get(), Ok(Some(Exclusion)));
         self.context.manager.learn_addresses(group.addresses, &self.context.settings);
         self.context.manager.needs_broadcast = group.needs_broadcast;
         for store in suspects {
@@ -293,6 +295,7 @@ impl Replicator {
             heartbeat.extensions.set(&details);
         }
         self.report_kept_replicas(&mut heartbeat);
+        self.context.health.starvation.get_deficit().inspect(|deficit| heartbeat.extensions.set(deficit));
         self.send_to_manager(host, ManagerRequest::Heartbeat(heartbeat), false);
         let (context, map) = (&self.context, self.get_base_map());
         // A store with a history has registered before, and its map shows whether the managers still know it.

@@ -1,5 +1,7 @@
 //! The periodic work of a server: health, probes, heartbeats, and the ticks of watched replicas.
 
+use std::ops::Range;
+
 use rushkv_types::driver::Host;
 use rushkv_types::{Duration, Instant, PartitionId};
 
@@ -59,6 +61,19 @@ impl Replicator {
                 || (self.is_shutdown_complete() && !self.context.health.is_marking_damage))
         {
             host.stop_node(Err(error.to_string()));
+        }
+    }
+
+    /// Records a `turn` that has asked for the next one by `deadline`, and tells the managers if the loop lacks CPU time.
+    #[inline]
+    pub fn measure_starvation(&mut self, host: &mut dyn Host, turn: Range<Instant>, deadline: Instant) {
+        let meter = &mut self.context.health.starvation;
+        meter.record_turn(turn.start, turn.end, deadline);
+        if meter.is_sample_due(turn.end)
+            && let Some(cpu_time) = host.read_cpu_time()
+            && meter.record_sample(cpu_time, turn.end)
+        {
+            self.context.manager.request_contact();
         }
     }
 

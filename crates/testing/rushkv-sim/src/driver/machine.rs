@@ -54,6 +54,7 @@ pub(super) struct Process {
     /// The number of consecutive turns that had no input and no idle time before them.
     pub spin_count: u32,
     pub client_share: TurnShare,
+    pub cpu_time: Time,
     /// The time of the earliest queued [`Action::WakeMachine`].
     wake_time: Time,
 }
@@ -80,6 +81,8 @@ pub struct Machine {
     pub bulk_job_delay: Time,
     /// A freeze that waits for its call of `read_clock`.
     pub clock_freeze: Option<ClockFreeze>,
+    /// The number of busy processes that share the core of the node, including it.
+    pub core_user_count: u64,
     /// The source of the machine's latencies and of its nodes' seeds.
     pub random: Random,
     /// The longest duration of a turn so far.
@@ -108,6 +111,7 @@ impl Machine {
             engine_stall: None,
             bulk_job_delay: 0,
             clock_freeze: None,
+            core_user_count: 1,
             random,
             disk_stalled_until: 0,
             disk_queue: BandwidthQueue::default(),
@@ -166,6 +170,7 @@ impl World {
             deadline: Instant::ZERO,
             spin_count: 0,
             client_share: TurnShare::default(),
+            cpu_time: 0,
             wake_time: Time::MAX,
         });
         self.schedule_wake(index);

@@ -58,6 +58,8 @@ pub struct Turn {
     large_output_time: Time,
     has_client_data: bool,
     was_frozen: bool,
+    core_user_count: u64,
+    cpu_time: Time,
     trace: Trace,
     clock_freeze: Option<ClockFreeze>,
     /// The contents of the engine at the start of the turn, if the page cache holds them.
@@ -86,6 +88,7 @@ impl World {
         (turn.machine, turn.start_time, turn.cursor) = (index, self.now, self.now);
         (turn.input_count, turn.inbox_bytes) = (input_count, process.inbox_bytes);
         (turn.clock, turn.clock_freeze) = (self.clocks[index].clone(), machine.clock_freeze);
+        (turn.core_user_count, turn.cpu_time) = (machine.core_user_count, process.cpu_time);
         turn.max_client_time = CLIENT_TIME_PER_TURN * Time::from(process.client_share.get_factor());
         (turn.client_time, turn.has_client_data, turn.was_frozen) = (0, false, false);
         // Calibrated hardware models loads as jobs. Otherwise every second machine has a warm page cache.
@@ -146,7 +149,8 @@ impl World {
         let other_duration =
             Duration::from_nanos((turn.cursor - turn.start_time).saturating_sub(client_time));
         process.client_share.record_turn(other_duration, Duration::from_nanos(CLIENT_TIME_PER_TURN));
-        (process.busy_until, process.deadline) = (turn.cursor, turn.deadline);
+        (process.busy_until, process.deadline, process.cpu_time) =
+            (turn.cursor, turn.deadline, turn.cpu_time);
         (process.inbox_bytes, machine.clock_freeze) = (turn.inbox_bytes, turn.clock_freeze);
         self.trace.join_events(&mut turn.trace);
         turn.effects.drain(..).for_each(|(time, effect)| self.apply_effect(index, time, effect));
@@ -228,6 +232,8 @@ impl Turn {
             large_output_time: 0,
             has_client_data: false,
             was_frozen: false,
+            core_user_count: 1,
+            cpu_time: 0,
             trace: world.trace.create_branch(),
             clock_freeze: None,
             cached_engine: None,
@@ -268,13 +274,18 @@ impl Turn {
     fn charge_cpu(&mut self, byte_count: usize) {
         let (hardware, byte_count) = (&self.hardware, byte_count as u64);
         let execution_time = byte_count * hardware.get_calibration().byte_cost_ns;
-        self.cursor += hardware.event_cost_ns + byte_count / BYTES_PER_NANOSECOND + execution_time;
+        self.use_cpu(hardware.event_cost_ns + byte_count / BYTES_PER_NANOSECOND + execution_time);
+    }
+
+    fn use_cpu(&mut self, cost: Time) {
+        self.cursor += cost * self.core_user_count;
+        self.cpu_time += cost;
     }
 
     /// Charges the CPU for copying a frame, and returns its accounted size.
     fn charge_copy(&mut self, lane: FrameLane, byte_count: usize) -> usize {
         let byte_count = byte_count as u64 * if lane == FrameLane::Bulk { self.bulk_scale } else { 1 };
-        self.cursor += self.hardware.event_cost_ns + byte_count / BYTES_PER_NANOSECOND;
+        self.use_cpu(self.hardware.event_cost_ns + byte_count / BYTES_PER_NANOSECOND);
         byte_count as usize
     }
 
@@ -401,6 +412,10 @@ impl Host for Turn {
 
     fn read_wall_clock(&mut self) -> WallTime {
         self.clock.read_wall(self.cursor)
+    }
+
+    fn read_cpu_time(&mut self) -> Option<Duration> {
+        Some(Duration::from_nanos(self.cpu_time))
     }
 
     fn send_frame(&mut self, address: &str, lane: FrameLane, frame: &[u8]) {

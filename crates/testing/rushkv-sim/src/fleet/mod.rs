@@ -13,6 +13,7 @@ mod failures;
 mod profiles;
 mod report;
 mod restarts;
+mod slow_servers;
 mod steady;
 mod trials;
 
@@ -137,6 +138,8 @@ impl Fleet<'_> {
             Scenario::Overload => self.run_overload(),
             Scenario::Endurance => self.run_endurance(),
             Scenario::FlappingServer => self.run_flapping_server(),
+            Scenario::PausingServer => self.run_pausing_server(),
+            Scenario::SlowServer => self.run_slow_server(),
             Scenario::ZoneLoss => self.run_zone_loss(),
             Scenario::PowerLoss => self.run_power_loss(),
             Scenario::OverlappingRestarts => self.run_overlapping_restarts(),
