@@ -7,6 +7,8 @@ mod file;
 mod packed;
 mod payload;
 mod reader;
+mod stream;
+mod stream_encoding;
 mod value;
 
 use std::borrow::Cow;
@@ -15,6 +17,10 @@ use crc::{CRC_64_REDIS, Crc, Table};
 
 pub use file::{Entry, FileReader, Record};
 pub use payload::{PayloadWriter, decode_payload};
+pub use stream::{
+    ConsumerTimes, Delivery, GroupPosition, StreamConsumer, StreamCounters, StreamGroup, StreamId,
+    StreamValue,
+};
 
 static CHECKSUM: Crc<u64, Table<16>> = Crc::<u64, Table<16>>::new(&CRC_64_REDIS);
 
@@ -34,6 +40,8 @@ pub enum Value<'a> {
     Hash(Vec<(Bytes<'a>, Bytes<'a>)>),
     /// The members with their scores.
     SortedSet(Vec<(Bytes<'a>, f64)>),
+    /// The entries, counters and groups.
+    Stream(StreamValue<'a>),
     /// A well-formed value of the named type, which RushKV cannot store.
     Unsupported(&'static str),
 }

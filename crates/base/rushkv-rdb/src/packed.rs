@@ -120,3 +120,45 @@ fn read_ziplist_entry(input: &mut Input<'_>) -> Result<Bytes<'static>> {
         _ => return Err(INVALID_ENTRY),
     }))
 }
+
+/// Builds a listpack.
+#[derive(Default)]
+pub(crate) struct ListpackWriter {
+    entries: Vec<u8>,
+    pub(crate) item_count: usize,
+}
+
+impl ListpackWriter {
+    pub(crate) fn push_integer(&mut self, integer: i64) {
+        match integer {
+            0..0x80 => self.push_entry(&[integer as u8], &[]),
+            _ => self.push_entry(&[0xf4], &integer.to_le_bytes()),
+        }
+    }
+
+    pub(crate) fn push_string(&mut self, string: &[u8]) {
+        let [first, second, third, fourth] = (string.len() as u32).to_le_bytes();
+        match string.len() {
+            ..0x40 => self.push_entry(&[0x80 | first], string),
+            _ => self.push_entry(&[0xf0, first, second, third, fourth], string),
+        }
+    }
+
+    fn push_entry(&mut self, tag: &[u8], contents: &[u8]) {
+        let size = tag.len() + contents.len();
+        self.entries.extend_from_slice(tag);
+        self.entries.extend_from_slice(contents);
+        let last_group =
+            [0x80, 0x4000, 0x20_0000, 0x1000_0000].into_iter().filter(|&limit| size >= limit).count();
+        for group in (0..=last_group).rev() {
+            self.entries.push((size >> (7 * group)) as u8 & 0x7f | u8::from(group < last_group) << 7);
+        }
+        self.item_count += 1;
+    }
+
+    pub(crate) fn finish_listpack(self) -> Vec<u8> {
+        let (size, count) =
+            (self.entries.len() as u32 + 7, u16::try_from(self.item_count).unwrap_or(u16::MAX));
+        [&size.to_le_bytes()[..], &count.to_le_bytes(), &self.entries, &[END_MARKER]].concat()
+    }
+}

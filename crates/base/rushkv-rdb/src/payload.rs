@@ -22,12 +22,15 @@ pub fn decode_payload(payload: &[u8], limit_bytes: usize) -> Result<Value<'_>> {
 }
 
 /// Builds a payload in the plain encodings. A collection's constructor is followed by the calls for its members.
-pub struct PayloadWriter(Vec<u8>);
+pub struct PayloadWriter {
+    pub(crate) bytes: Vec<u8>,
+    pub(crate) version: u16,
+}
 
 impl PayloadWriter {
     /// Starts and completes a string.
     pub fn from_string(string: &[u8]) -> Self {
-        let mut writer = Self(vec![value::STRING]);
+        let mut writer = Self { bytes: vec![value::STRING], version: WRITTEN_VERSION };
         writer.write_string(string);
         writer
     }
@@ -52,41 +55,43 @@ impl PayloadWriter {
         Self::start_collection(value::SORTED_SET, member_count)
     }
 
-    fn start_collection(type_number: u8, count: u64) -> Self {
-        let mut writer = Self(vec![type_number]);
+    pub(crate) fn start_collection(type_number: u8, count: u64) -> Self {
+        let mut writer = Self { bytes: vec![type_number], version: WRITTEN_VERSION };
         writer.write_length(count);
         writer
     }
 
-    fn write_length(&mut self, length: u64) {
+    pub(crate) fn write_length(&mut self, length: u64) {
         match length {
-            ..0x40 => self.0.push(length as u8),
-            0x40..0x4000 => self.0.extend((length as u16 | 0x4000).to_be_bytes()),
-            0x4000..0x1_0000_0000 => self.0.extend([0x80].into_iter().chain((length as u32).to_be_bytes())),
-            _ => self.0.extend([0x81].into_iter().chain(length.to_be_bytes())),
+            ..0x40 => self.bytes.push(length as u8),
+            0x40..0x4000 => self.bytes.extend((length as u16 | 0x4000).to_be_bytes()),
+            0x4000..0x1_0000_0000 => {
+                self.bytes.extend([0x80].into_iter().chain((length as u32).to_be_bytes()))
+            }
+            _ => self.bytes.extend([0x81].into_iter().chain(length.to_be_bytes())),
         }
     }
 
     /// Appends a string.
     pub fn write_string(&mut self, string: &[u8]) {
         self.write_length(string.len() as u64);
-        self.0.extend_from_slice(string);
+        self.bytes.extend_from_slice(string);
     }
 
     /// Appends a score.
     pub fn write_score(&mut self, score: f64) {
-        self.0.extend(score.to_le_bytes());
+        self.bytes.extend(score.to_le_bytes());
     }
 
     /// Returns the size so far.
     pub fn get_size(&self) -> usize {
-        self.0.len()
+        self.bytes.len()
     }
 
     /// Appends the version and the checksum, and returns the payload.
     pub fn finish_payload(mut self) -> Vec<u8> {
-        self.0.extend(WRITTEN_VERSION.to_le_bytes());
-        self.0.extend(CHECKSUM.checksum(&self.0).to_le_bytes());
-        self.0
+        self.bytes.extend(self.version.to_le_bytes());
+        self.bytes.extend(CHECKSUM.checksum(&self.bytes).to_le_bytes());
+        self.bytes
     }
 }

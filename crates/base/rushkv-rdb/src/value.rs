@@ -17,18 +17,18 @@ const SET_INTSET: u8 = 11;
 const SORTED_SET_ZIPLIST: u8 = 12;
 const HASH_ZIPLIST: u8 = 13;
 const LIST_OF_ZIPLISTS: u8 = 14;
-const STREAM_1: u8 = 15;
+pub(crate) const STREAM_1: u8 = 15;
 const HASH_LISTPACK: u8 = 16;
 const SORTED_SET_LISTPACK: u8 = 17;
 const LIST_OF_LISTPACKS: u8 = 18;
 const STREAM_2: u8 = 19;
 const SET_LISTPACK: u8 = 20;
-const STREAM_3: u8 = 21;
+pub(crate) const STREAM_3: u8 = 21;
 const VALKEY_EXPIRING_HASH: u8 = 22;
 const REDIS_EXPIRING_HASH: u8 = 24;
 const REDIS_EXPIRING_HASH_LISTPACK: u8 = 25;
-const REDIS_STREAM_4: u8 = 26;
-const REDIS_STREAM_5: u8 = 27;
+pub(crate) const REDIS_STREAM_4: u8 = 26;
+pub(crate) const REDIS_STREAM_5: u8 = 27;
 const REDIS_ARRAY: u8 = 28;
 
 const FIRST_VALKEY_VERSION: u16 = 80;
@@ -60,8 +60,8 @@ impl<'a> Reader<'a> {
             SORTED_SET_ZIPLIST => Value::SortedSet(self.read_packed_pairs(Ziplist, parse_score)?),
             SORTED_SET_LISTPACK => Value::SortedSet(self.read_packed_pairs(Listpack, parse_score)?),
             MODULE => self.skip_module_data().map(|()| Value::Unsupported("module value"))?,
-            STREAM_1 | STREAM_2 | STREAM_3 => self.skip_stream(type_number)?,
-            REDIS_STREAM_4 | REDIS_STREAM_5 if !is_valkey => self.skip_stream(type_number)?,
+            STREAM_1 | STREAM_2 | STREAM_3 => self.read_stream(type_number)?,
+            REDIS_STREAM_4 | REDIS_STREAM_5 if !is_valkey => self.read_stream(type_number)?,
             VALKEY_EXPIRING_HASH if is_valkey => build_hash(
                 self.read_counted(|reader| Ok((reader.read_field()?, reader.input.read_signed(8)? >= 0)))?,
             ),
@@ -180,41 +180,6 @@ impl<'a> Reader<'a> {
                 _ => return Err(Error::Malformed("a field of a module has an unknown tag")),
             }
         }
-    }
-
-    fn skip_stream(&mut self, type_number: u8) -> Result<Value<'a>> {
-        const ID_BYTES: usize = 16;
-        const TIME_BYTES: usize = 8;
-
-        let (counter_count, group_counter_count) = if type_number == STREAM_1 { (3, 2) } else { (8, 3) };
-        let consumer_time_count = if type_number >= STREAM_3 { 2 } else { 1 };
-        let skip_pending_entry =
-            |reader: &mut Self| reader.skip_bytes(ID_BYTES + TIME_BYTES).and(reader.input.skip_lengths(1));
-        let skip_ids =
-            |reader: &mut Self| reader.read_counted(|reader| reader.skip_bytes(ID_BYTES)).map(drop);
-        let skip_consumer = |reader: &mut Self| {
-            reader.read_string()?;
-            reader.skip_bytes(consumer_time_count * TIME_BYTES)?;
-            skip_ids(reader)
-        };
-        let skip_group = |reader: &mut Self| {
-            reader.read_string()?;
-            reader.input.skip_lengths(group_counter_count)?;
-            reader.read_counted(skip_pending_entry)?;
-            reader.read_counted(skip_consumer)?;
-            if type_number >= REDIS_STREAM_5 { skip_ids(reader) } else { Ok(()) }
-        };
-        self.read_counted(|reader| reader.read_field().map(drop))?;
-        self.input.skip_lengths(counter_count)?;
-        self.read_counted(skip_group)?;
-        if type_number >= REDIS_STREAM_4 {
-            // Two settings, each producer's idempotency records, and two counters.
-            let skip_record = |reader: &mut Self| reader.read_string().and(reader.input.skip_lengths(2));
-            self.input.skip_lengths(2)?;
-            self.read_counted(|reader| reader.read_string().and(reader.read_counted(skip_record)).map(drop))?;
-            self.input.skip_lengths(2)?;
-        }
-        Ok(Value::Unsupported("stream"))
     }
 }
 

@@ -53,13 +53,30 @@ fn reads_the_encodings_of_each_server() {
         ("set", Value::Set(vec![to_bytes("a")])),
         ("hash", Value::Hash(vec![(to_bytes("a"), to_bytes("1"))])),
         ("scores", Value::SortedSet(vec![(to_bytes("a"), f64::NEG_INFINITY), (to_bytes("b"), 1.5)])),
-        ("stream", Value::Unsupported("stream")),
         ("small-expiring", Value::Unsupported("hash with expiring fields")),
         ("large-expiring", Value::Unsupported("hash with expiring fields")),
     ];
     for (index, file) in FILES.into_iter().enumerate() {
         let entries = read_entries(file).unwrap();
-        assert_eq!(entries.len(), expected_values.len());
+        assert_eq!(entries.len(), expected_values.len() + 1);
+        match &entries[&b"stream"[..]].value {
+            Value::Stream(stream) => {
+                let ids = ["1-1", "2-1"].map(str::to_owned);
+                let strings = vec![to_bytes("a"), to_bytes("1")];
+                let entries = stream.entries.iter().map(|(id, strings)| (id.to_string(), strings.clone()));
+                assert!(entries.eq(ids.clone().map(|id| (id, strings.clone()))));
+                let (group, consumer) = (&stream.groups[0], &stream.groups[0].consumers[0]);
+                assert_eq!(
+                    (&*group.name, group.position.read_count, &*consumer.name),
+                    (&b"group"[..], Some(2), &b"reader"[..])
+                );
+                assert!(consumer.pending_entries.iter().map(|entry| entry.0.to_string()).eq(ids));
+            }
+            value => assert_eq!(
+                (index, value),
+                (1, &Value::Unsupported("stream with entries that XNACK has released"))
+            ),
+        }
         for (key, value) in expected_values.iter().filter(|(key, _)| index > 0 || !key.ends_with("expiring"))
         {
             let expires_at = (*key == "text").then_some(4_102_444_800_123);

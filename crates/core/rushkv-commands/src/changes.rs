@@ -10,6 +10,7 @@ use serde::ser::SerializeMap;
 use crate::collection::{Member, decode_member_element};
 use crate::export::MEMBER_ELEMENTS;
 use crate::mutation::{Change, DecodeError, decode_mutations};
+use crate::stream::changes::{StreamChanges, decode_stream_changes};
 use crate::view::{Header, Keyspace, ObjectType};
 
 /// A key, a member or a value. In JSON it is a string if it is valid UTF-8, and otherwise `{"base64": "..."}`.
@@ -101,6 +102,8 @@ pub enum Contents {
     SortedSet(MemberChanges<(ByteString, Score), ByteString>),
     /// Positions with their items.
     List(MemberChanges<(ListPosition, ByteString), ListPosition>),
+    /// Entries, and the changes of groups.
+    Stream(StreamChanges),
 }
 
 /// The changes of a collection. No member is both written and removed.
@@ -175,6 +178,10 @@ impl<'a> KeyEffect<'a> {
             ObjectType::SortedSet => Contents::SortedSet(
                 self.decode_named_members(length, |member| (member.name.into(), Score(member.get_score())))?,
             ),
+            ObjectType::Stream => {
+                let elements = self.elements.iter().map(|(&element, &value)| (element, value));
+                Contents::Stream(decode_stream_changes(header.value, self.is_replaced, elements)?)
+            }
             ObjectType::List => Contents::List(self.decode_members(
                 length,
                 |element, value| Some((decode_list_position(element)?, value.into())),

@@ -8,6 +8,8 @@ use rushkv_types::{Slot, compute_slot};
 use smallvec::SmallVec;
 
 use crate::error::{CommandError, quote_argument};
+use crate::handlers::keyless::describe_unknown_subcommand;
+use crate::handlers::streams::reads::find_stream_keys;
 use crate::spec::{CommandSpec, KeyPositions};
 use crate::table::find_command;
 
@@ -43,11 +45,28 @@ fn match_command<'a>(arguments: &'a [&'a [u8]]) -> Result<Command<'a>, CommandEr
         .first()
         .and_then(|name| find_command(name))
         .ok_or_else(|| describe_unknown_command(arguments))?;
-    let required_count = usize::from(spec.arity.unsigned_abs());
-    if arguments.len() < required_count || (spec.arity > 0 && arguments.len() > required_count) {
+    if !matches_arity(spec.arity, arguments) {
         return Err(CommandError::from_arity(spec.name));
+    } else if !spec.subcommands.is_empty() {
+        check_subcommand(spec, arguments)?;
     }
     Ok(Command { spec, arguments })
+}
+
+#[inline(always)]
+fn matches_arity(arity: i8, arguments: &[&[u8]]) -> bool {
+    let required_count = usize::from(arity.unsigned_abs());
+    arguments.len() == required_count || (arity < 0 && arguments.len() > required_count)
+}
+
+#[cold]
+fn check_subcommand(spec: &CommandSpec, arguments: &[&[u8]]) -> Result<(), CommandError> {
+    let mut subcommands = spec.subcommands.iter().chain(&[("help", 2, "")]);
+    match subcommands.find(|(name, ..)| name.as_bytes().eq_ignore_ascii_case(arguments[1])) {
+        Some(&(_, arity, _)) if matches_arity(arity, arguments) => Ok(()),
+        Some((name, ..)) => Err(CommandError::from_arity(&format!("{}|{name}", spec.name))),
+        None => Err(describe_unknown_subcommand(arguments[1], &spec.name.to_ascii_uppercase()).into()),
+    }
 }
 
 #[cold]
@@ -113,6 +132,7 @@ impl<'a> Command<'a> {
                 keys.extend_from_slice(get_counted_keys(&arguments[count_index.into()..]));
             }
             KeyPositions::CountedAfterOperand => keys.extend_from_slice(get_counted_keys(&arguments[2..])),
+            KeyPositions::Streams => keys.extend_from_slice(find_stream_keys(arguments)),
             KeyPositions::Wrapper => {
                 keys.push(arguments[1]);
                 keys.extend(self.get_inner_command().iter().flat_map(Command::get_keys));
@@ -155,11 +175,13 @@ impl<'a> Command<'a> {
     /// The only nesting of wrappers is `RKV.ONCE` around `RKV.IFVERSION`, which bounds the recursion.
     fn check_inner_command(&self) -> Result<(), CommandError> {
         let inner_arguments = &self.arguments[INNER_COMMAND_INDEX..];
-        let inner = match_command(inner_arguments)?.spec;
+        let command = match_command(inner_arguments)?;
+        let inner = command.spec;
         let is_allowed = match inner.keys {
             KeyPositions::None => false,
             KeyPositions::Wrapper => (self.spec.name, inner.name) == ("rkv.once", "rkv.ifversion"),
-            _ => inner.is_executable(),
+            // The server would replace each `$`, so a retry would be a different command.
+            _ => inner.is_executable() && command.list_unresolved_streams().is_empty(),
         };
         if !is_allowed {
             return Err(format!("ERR '{}' cannot run inside '{}'", inner.name, self.spec.name).into());

@@ -7,7 +7,7 @@ use rushkv_resp::limits::check_limit;
 use rushkv_types::{FeatureVersion, Version, WallTime};
 
 use crate::command::Command;
-use crate::error::{Failure, Result, WRONG_TYPE, fail_with};
+use crate::error::{Failure, Result, WRONG_TYPE, fail_with, refuse_with};
 use crate::execute::RequestOptions;
 use crate::mutation::{Change, MutationBuffer};
 use crate::scripting::KeyScope;
@@ -139,6 +139,16 @@ impl<'a> Context<'a> {
     pub(crate) fn delete_key(&mut self, key: &[u8], header: Option<Header<'_>>) -> Result {
         header.inspect(|header| self.mutations.push_key_deletion(Key::from_user(key), header));
         self.cancel_item_returns(key)
+    }
+
+    /// Refuses the command before the upgrade is finalized, because release 0.3.0 cannot store `subject`.
+    pub(crate) fn require_feature_version(&self, subject: &str) -> Result {
+        match self.environment.feature_version >= FeatureVersion::V1 {
+            true => Ok(()),
+            false => refuse_with(format!(
+                "ERR {subject} needs feature version 1; run `rushkv admin upgrade finalize`"
+            )),
+        }
     }
 
     /// Fails if the output of the request is over a limit. Every loop whose output is not bounded by the size

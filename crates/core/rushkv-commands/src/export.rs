@@ -4,17 +4,35 @@
 //! |---|---|
 //! | string | `SET`, with `PXAT` if it expires |
 //! | collection | any number of `HSET`, `SADD`, `ZADD` or `RPUSH`, then `PEXPIREAT` if it expires |
+//! | stream | those of [`crate::stream::export`], then `PEXPIREAT` if it expires |
 //!
 //! The expiry of a collection comes last, so that it cannot remove only the first members during a replay.
 
 use rushkv_resp::encode_request;
 
 use crate::collection::{MEMBERS_START, SCORES_START, decode_member_element};
+use crate::stream::export::{export_counters, export_deletions, export_elements};
 use crate::{DecodeError, Header, ObjectType};
 
 /// The names of all commands that an export contains. Only that of a log deletes anything.
-pub const EXPORT_COMMAND_NAMES: [&str; 10] =
-    ["set", "hset", "sadd", "zadd", "rpush", "pexpireat", "del", "hdel", "srem", "zrem"];
+pub const EXPORT_COMMAND_NAMES: &[&str] = &[
+    "set",
+    "hset",
+    "sadd",
+    "zadd",
+    "rpush",
+    "pexpireat",
+    "del",
+    "hdel",
+    "srem",
+    "zrem",
+    "xadd",
+    "xsetid",
+    "xgroup",
+    "rkv.xrestore",
+    "xdel",
+    "xack",
+];
 
 /// The range of the elements that hold each member of a collection once.
 pub const MEMBER_ELEMENTS: std::ops::Range<&[u8]> = MEMBERS_START..SCORES_START;
@@ -26,11 +44,14 @@ pub fn export_members(
     object_type: ObjectType,
     elements: &[(Vec<u8>, Vec<u8>)],
 ) -> Result<(), DecodeError> {
+    if object_type == ObjectType::Stream {
+        return export_elements(output, key, elements);
+    }
     let members = elements.iter().map(|(element, value)| decode_member_element(element, value));
     let members = members.collect::<Option<Vec<_>>>().ok_or(DecodeError)?;
     let scores: Vec<String>;
     let (name, operands): (&[u8], Vec<&[u8]>) = match object_type {
-        ObjectType::String => return Err(DecodeError),
+        ObjectType::String | ObjectType::Stream => return Err(DecodeError),
         ObjectType::Hash => (b"HSET", members.iter().flat_map(|field| [field.name, field.value]).collect()),
         ObjectType::Set => (b"SADD", members.iter().map(|member| member.name).collect()),
         ObjectType::List => (b"RPUSH", members.iter().map(|item| item.value).collect()),
@@ -47,6 +68,9 @@ pub fn export_members(
 
 /// Appends the command that recreates what `header` holds, if anything. It follows the members of `key`.
 pub fn export_header(output: &mut Vec<u8>, key: &[u8], header: &Header<'_>) {
+    if header.object_type == ObjectType::Stream {
+        export_counters(output, key, header.value);
+    }
     let expires_at = header.expires_at.map(|expires_at| expires_at.to_string());
     match (header.object_type, expires_at.as_ref().map(String::as_bytes)) {
         (ObjectType::String, None) => encode_request(output, &[b"SET", key, header.value]),
@@ -68,6 +92,7 @@ pub fn export_member_deletions(
 ) -> Result<(), DecodeError> {
     let name: &[u8] = match object_type {
         ObjectType::String | ObjectType::List => return Ok(()),
+        ObjectType::Stream => return export_deletions(output, key, elements),
         ObjectType::Hash => b"HDEL",
         ObjectType::Set => b"SREM",
         ObjectType::SortedSet => b"ZREM",

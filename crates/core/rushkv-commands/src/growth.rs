@@ -3,7 +3,7 @@
 use crate::command::Command;
 
 /// The writes that only delete data or change an expiry. Any other write, and any script, may add data.
-const SHRINKING_COMMANDS: [&str; 31] = [
+const SHRINKING_COMMANDS: &[&str] = &[
     "blmpop",
     "blpop",
     "brpop",
@@ -28,6 +28,9 @@ const SHRINKING_COMMANDS: [&str; 31] = [
     "spop",
     "srem",
     "unlink",
+    "xack",
+    "xdel",
+    "xtrim",
     "zmpop",
     "zpopmax",
     "zpopmin",

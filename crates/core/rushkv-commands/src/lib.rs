@@ -36,6 +36,7 @@ mod random_key;
 mod scan;
 mod scripting;
 mod spec;
+mod stream;
 mod table;
 mod unsupported;
 mod view;
@@ -55,6 +56,7 @@ pub use export::{
 pub use glob::{match_glob, match_glob_until};
 pub use handlers::blocking::{BlockingCondition, BlockingMode};
 pub use handlers::dump::check_value_sizes;
+pub use handlers::streams::reads::read_last_stream_id;
 pub use handlers::versions::VERSION_OFFSET_KEY;
 pub use item_return::{ItemReturn, PopSource};
 pub use mutation::{
@@ -69,6 +71,8 @@ pub use scripting::{
     is_key_permitted,
 };
 pub use spec::CommandSpec;
+pub use stream::changes::{GroupChange, GroupEffect, StreamChanges};
+pub use stream::export::visit_stream_commands;
 pub use table::{COMMAND_COUNT, find_command, get_commands};
 pub use view::{ElementScan, ElementVisitor, Header, Key, Keyspace, MemoryObserver, Miss, ObjectType, View};
 pub use watch_records::{

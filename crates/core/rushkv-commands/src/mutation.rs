@@ -76,7 +76,7 @@ impl<'a> Header<'a> {
         write_varint(output, self.version.0);
         match self.object_type {
             ObjectType::String => write_bytes(output, self.value),
-            ObjectType::List => {
+            ObjectType::List | ObjectType::Stream => {
                 write_varint(output, self.member_count);
                 write_bytes(output, self.value);
             }
@@ -255,7 +255,7 @@ fn read_header<'a>(input: &mut &'a [u8]) -> Option<Header<'a>> {
     let version = Version(read_varint(input)?);
     let (member_count, value) = match object_type {
         ObjectType::String => (0, read_bytes(input)?),
-        ObjectType::List => (read_varint(input)?, read_bytes(input)?),
+        ObjectType::List | ObjectType::Stream => (read_varint(input)?, read_bytes(input)?),
         _ => (read_varint(input)?, &[][..]),
     };
     Some(Header { object_type, expires_at, version, member_count, value })

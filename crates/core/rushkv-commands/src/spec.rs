@@ -39,6 +39,8 @@ pub(crate) enum KeyPositions {
     },
     /// Argument 2 counts the keys after it. Argument 1 is no key.
     CountedAfterOperand,
+    /// The first half of the arguments after `STREAMS`.
+    Streams,
     /// Argument 1, and the keys of the command that starts at argument 3.
     Wrapper,
 }
@@ -48,6 +50,8 @@ pub(crate) enum KeyPositions {
 pub(crate) enum TimeoutPosition {
     First,
     Last,
+    /// It follows `BLOCK`. Without that option, the command does not block.
+    BlockOption,
 }
 
 /// Where the fields or members that a command looks up are.
@@ -73,6 +77,9 @@ impl MemberPositions {
     }
 }
 
+/// The name of a subcommand, its arity as in [`CommandSpec::arity`], and its operands for `HELP`.
+pub(crate) type Subcommand = (&'static str, i8, &'static str);
+
 /// One entry of the command table.
 #[derive(Clone, Copy)]
 pub struct CommandSpec {
@@ -86,6 +93,8 @@ pub struct CommandSpec {
     pub(crate) keys: KeyPositions,
     pub(crate) members: MemberPositions,
     pub(crate) timeout: Option<TimeoutPosition>,
+    /// If there are any, argument 1 must be one of them or `HELP`.
+    pub(crate) subcommands: &'static [Subcommand],
     pub(crate) is_script: bool,
     pub(crate) handler: Option<Handler>,
 }
@@ -133,12 +142,16 @@ impl CommandSpec {
             Access::Admin => (vec!["admin"], "@admin"),
         };
         flags.extend(self.timeout.map(|_| "blocking"));
-        if matches!(self.keys, KeyPositions::Counted { .. } | KeyPositions::CountedAfterOperand) {
+        if matches!(
+            self.keys,
+            KeyPositions::Counted { .. } | KeyPositions::CountedAfterOperand | KeyPositions::Streams
+        ) {
             flags.push("movablekeys");
         }
         let positions = match self.keys {
             KeyPositions::None
             | KeyPositions::Counted { count_index: 1 }
+            | KeyPositions::Streams
             | KeyPositions::CountedAfterOperand => [0, 0, 0],
             KeyPositions::Range { first, last, step } => [first.into(), last.into(), step.into()],
             KeyPositions::Counted { .. } | KeyPositions::Wrapper => [1, 1, 1],

@@ -2,12 +2,13 @@
 //!
 //! The lookup is an open-addressing hash table that is built at compile time.
 
+use crate::handlers::streams::{claims, entries, groups, information, reads};
 use crate::handlers::{
     algebra, blocking, dump, expiry, hashes, keyless, keys, lists, ranges, sampling, sets, sorted_sets,
     strings, versions,
 };
 use crate::spec::MemberPositions::{AfterKey, At, FieldValuePairs, ScoreMemberPairs};
-use crate::spec::{Access, CommandSpec, Handler, KeyPositions, MemberPositions, TimeoutPosition};
+use crate::spec::{Access, CommandSpec, Handler, KeyPositions, MemberPositions, Subcommand, TimeoutPosition};
 use crate::{once, pop_records, scripting};
 
 const ONE_KEY: KeyPositions = KeyPositions::Range { first: 1, last: 1, step: 1 };
@@ -162,6 +163,25 @@ const DEFINITIONS: &[CommandSpec] = &[
     define_write("bzmpop", -5, blocking::execute_bzmpop).with_timeout_before_counted_keys(),
     define_read("rkv.await", -3, blocking::execute_await).with_timeout_after(KEYS_BEFORE_TIMEOUT),
     define_write("rkv.return", -6, pop_records::execute_return).with_keys(KeyPositions::Wrapper),
+    // Streams.
+    define_write("xadd", -5, entries::execute_xadd),
+    define_write("xtrim", -4, entries::execute_xtrim),
+    define_write("xdel", -3, entries::execute_xdel),
+    define_write("xsetid", -3, entries::execute_xsetid),
+    define_read("xlen", 2, entries::execute_xlen),
+    define_read("xrange", -4, entries::execute_xrange),
+    define_read("xrevrange", -4, entries::execute_xrevrange),
+    define_read("xread", -4, reads::execute_xread).with_streams(),
+    define_write("xreadgroup", -7, reads::execute_xreadgroup).with_streams(),
+    define_write("xack", -4, groups::execute_xack),
+    define_write("xgroup", -2, groups::execute_xgroup).with_subcommands(groups::SUBCOMMANDS),
+    define_read("xpending", -3, groups::execute_xpending),
+    define_write("xclaim", -6, claims::execute_xclaim),
+    define_write("xautoclaim", -6, claims::execute_xautoclaim),
+    define_read("xinfo", -2, information::execute_xinfo).with_subcommands(information::SUBCOMMANDS),
+    define_read("rkv.xawait", -4, reads::execute_xawait).with_streams(),
+    define_read("rkv.xlastid", -2, reads::execute_xlastid),
+    define_write("rkv.xrestore", -6, groups::execute_xrestore),
     // Scripts.
     define_write("eval", -3, scripting::execute_eval).with_script(),
     define_write("evalsha", -3, scripting::execute_evalsha).with_script(),
@@ -226,6 +246,7 @@ const fn define_server(name: &'static str, arity: i8, access: Access) -> Command
         keys: KeyPositions::None,
         members: MemberPositions::None,
         timeout: None,
+        subcommands: &[],
         is_script: false,
         handler: None,
     }
@@ -254,6 +275,14 @@ impl CommandSpec {
 
     const fn with_timeout_before_counted_keys(self) -> Self {
         Self { keys: KeyPositions::CountedAfterOperand, timeout: Some(TimeoutPosition::First), ..self }
+    }
+
+    const fn with_streams(self) -> Self {
+        Self { keys: KeyPositions::Streams, timeout: Some(TimeoutPosition::BlockOption), ..self }
+    }
+
+    const fn with_subcommands(self, subcommands: &'static [Subcommand]) -> Self {
+        Self { keys: KEY_AFTER_SUBCOMMAND, subcommands, ..self }
     }
 
     const fn with_script(self) -> Self {

@@ -14,8 +14,7 @@ const COMMAND_NAMES: &str = "\
     hpexpire hpexpireat hpexpiretime hpttl hsetex httl increx info keys lastsave lcs lolwut migrate move msetex \
     object pfadd pfcount pfdebug pfmerge pfselftest publish pubsub randomkey readonly readwrite restore-asking scan \
     setbit slowlog sort sort_ro spublish swapdb trimslots vadd vcard vdim vemb vgetattr vinfo vismember vlinks \
-    vrandmember vrange vrem vsetattr vsim wait waitaof xack xackdel xadd xautoclaim xcfgset xclaim xdel xdelex \
-    xgroup xidmprecord xinfo xlen xnack xpending xrange xread xreadgroup xrevrange xsetid xtrim";
+    vrandmember vrange vrem vsetattr vsim wait waitaof xackdel xcfgset xdelex xidmprecord xnack";
 
 /// The size of the longest string that they store.
 pub(crate) const MAX_REDIS_VALUE_BYTES: usize = 512 << 20;

@@ -57,13 +57,17 @@ pub enum ObjectType {
     SortedSet = 3,
     /// A list, with one element per item, in order.
     List = 4,
+    /// A stream, with elements for its entries and groups. It exists from feature version 1 on.
+    Stream = 5,
 }
 
 impl ObjectType {
     /// Returns the type whose discriminant is `byte`.
     #[inline]
     pub fn from_byte(byte: u8) -> Option<Self> {
-        [Self::String, Self::Hash, Self::Set, Self::SortedSet, Self::List].get(usize::from(byte)).copied()
+        [Self::String, Self::Hash, Self::Set, Self::SortedSet, Self::List, Self::Stream]
+            .get(usize::from(byte))
+            .copied()
     }
 
     /// Returns whether blocking pops take items from this type.
@@ -73,7 +77,7 @@ impl ObjectType {
 
     /// Returns the name that `TYPE` reports.
     pub fn get_name(self) -> &'static str {
-        ["string", "hash", "set", "zset", "list"][self as usize]
+        ["string", "hash", "set", "zset", "list", "stream"][self as usize]
     }
 }
 
@@ -86,9 +90,9 @@ pub struct Header<'a> {
     pub expires_at: Option<WallTime>,
     /// The version of the last write.
     pub version: Version,
-    /// The number of fields, members or items of a collection, at least 1. It is 0 for a string.
+    /// The number of fields, members or items of a collection, or of elements of a stream, at least 1. It is 0 for a string.
     pub member_count: u64,
-    /// The value of a string. For a list it holds the range of its elements. Otherwise it is empty.
+    /// The value of a string. For a list it holds the range of its elements, and for a stream its counters. Otherwise it is empty.
     pub value: &'a [u8],
 }
 

@@ -82,6 +82,7 @@ impl Client {
             rotation_period: Duration::from_millis(100),
             max_ttl: Duration::from_millis(50),
             has_extensions: false,
+            has_streams: true,
             ..GeneratorSettings::default()
         };
         let mut generator = RequestGenerator::new(settings, self.id, 1);

@@ -173,6 +173,9 @@ pub struct Load {
     /// The size of the largest values. Zero keeps all values short.
     #[serde(default)]
     pub max_value_bytes: u64,
+    /// See [`rushkv_check::history::GeneratorSettings::has_streams`].
+    #[serde(default)]
+    pub has_streams: bool,
 }
 
 /// Where the TCP segments of a pipeline end.

@@ -23,6 +23,7 @@ const CHECKED_LOAD: Load = Load {
     expiry_margin_ms: None,
     hash_key_count: 64,
     max_value_bytes: 0,
+    has_streams: false,
 };
 
 /// A generator of plans.

@@ -141,6 +141,7 @@ pub fn draw_plan(seed: u64) -> Plan {
         (plan.load.has_surges, plan.hardware.execution_cost_ns) = (true, 30_000);
     }
     upgrades::add_upgrade(&mut plan);
+    plan.load.has_streams = seed % 5 == 4 && !plan.has_upgrade;
     retention::add_retention(&mut plan);
     plan
 }
@@ -310,6 +311,7 @@ fn draw_load(random: &mut Random, partition_count: u32) -> Load {
         expiry_margin_ms: choose_value(random, &[None, Some(100)]),
         hash_key_count: partition_count * choose_value(random, &[1, 2, 4]),
         max_value_bytes: 0,
+        has_streams: false,
     }
 }
 

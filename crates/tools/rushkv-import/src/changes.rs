@@ -96,7 +96,7 @@ fn find_effect(name: &str, arguments: &[&[u8]]) -> Option<Effect> {
         ("persist", _) => Effect::SetDeadline(None),
         ("rename" | "renamenx" | "copy", _) => Effect::Transfer,
         ("expire" | "pexpire" | "expireat" | "setex" | "psetex" | "getex" | "restore", _) => return None,
-        ("spop" | "eval" | "evalsha", _) => return None,
+        ("spop" | "eval" | "evalsha" | "xreadgroup" | "xautoclaim", _) => return None,
         // Lexicographic ranges over different scores, and negative offsets, select other members than in the source.
         ("zremrangebylex" | "zrangestore", _) => return None,
         _ => Effect::Modify,

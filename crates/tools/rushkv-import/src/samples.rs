@@ -198,9 +198,8 @@ impl Sampler {
         };
         let unsupported_type = match type_name.as_bytes().context("the reply of TYPE is malformed")? {
             b"string" | b"hash" => return self.sample_limits(key),
-            b"list" | b"set" | b"zset" => return Ok(None),
+            b"list" | b"set" | b"zset" | b"stream" => return Ok(None),
             b"none" => None,
-            b"stream" => Some("stream"),
             b"array" => Some("array"),
             _ => Some("module value"),
         };

@@ -1,7 +1,7 @@
 //! The commands that write a key, and those that compare it. A collection of any size takes many short commands.
 
-use rushkv_commands::check_value_sizes;
-use rushkv_rdb::{Entry, Value};
+use rushkv_commands::{check_value_sizes, visit_stream_commands};
+use rushkv_rdb::{Entry, StreamId, StreamValue, Value};
 use rushkv_resp::limits::MAX_KEY_BYTES;
 use rushkv_resp::{DoubleText, Protocol, ReplyWriter, format_double};
 
@@ -41,7 +41,7 @@ fn get_member_count(value: &Value<'_>) -> usize {
         Value::List(members) | Value::Set(members) => members.len(),
         Value::Hash(fields) => fields.len(),
         Value::SortedSet(members) => members.len(),
-        Value::String(_) | Value::Unsupported(_) => 0,
+        Value::String(_) | Value::Stream(_) | Value::Unsupported(_) => 0,
     }
 }
 
@@ -61,7 +61,9 @@ fn split_members<'a>(
         Value::SortedSet(members) => {
             Member { name: &members[index].0, value: &[], score: format_double(members[index].1 + 0.0) }
         }
-        Value::String(_) | Value::Unsupported(_) => unreachable!("the value has no member {index}"),
+        Value::String(_) | Value::Stream(_) | Value::Unsupported(_) => {
+            unreachable!("the value has no member {index}")
+        }
     };
     let mut indexes = 0..get_member_count(value);
     std::iter::from_fn(move || {
@@ -94,6 +96,16 @@ impl Target {
             (Value::String(string), None) => return push_write(&[b"SET", key, string]),
             (Value::String(string), Some(time)) => {
                 return push_write(&[b"SET", key, string, b"PXAT", time.as_bytes()]);
+            }
+            (Value::Stream(stream), _) => {
+                let mut result = Ok(());
+                visit_stream_commands(key, stream, |arguments| {
+                    if result.is_ok() {
+                        result = push_write(arguments);
+                    }
+                });
+                // A stream has no members in the sense of the loop below.
+                result.map(|()| b"")?
             }
             (Value::List(_), _) => b"RPUSH",
             (Value::Set(_), _) => b"SADD",
@@ -130,7 +142,7 @@ impl Target {
     ) -> anyhow::Result<()> {
         let member_count = get_member_count(value);
         let (count_name, read_name): (&[u8], &[u8]) = match value {
-            Value::String(_) => (b"", b"GET"),
+            Value::String(_) | Value::Stream(_) => (b"", b"GET"),
             _ if member_count == 0 => return self.check_absence(key, tag),
             Value::List(_) => (b"LLEN", b"LRANGE"),
             Value::Set(_) => (b"SCARD", b"SMISMEMBER"),
@@ -140,6 +152,8 @@ impl Target {
         self.check_reply(tag, &[b"PEXPIRETIME", key], |reply| reply.write_integer(expires_at.unwrap_or(-1)))?;
         if let Value::String(string) = value {
             return self.check_reply(tag, &[read_name, key], |reply| reply.write_bulk(string));
+        } else if let Value::Stream(stream) = value {
+            return self.check_stream(key, stream, tag);
         }
         self.check_reply(tag, &[count_name, key], |reply| reply.write_unsigned(member_count as u64))?;
         let limits = if matches!(value, Value::List(_)) { LIST_READ_CHUNK } else { SHORT_CHUNK };
@@ -158,6 +172,63 @@ impl Target {
                     Value::Hash(_) => reply.write_bulk(member.value),
                     _ => reply.write_bulk(&member.score),
                 });
+            })?;
+        }
+        Ok(())
+    }
+
+    /// Queues reads of the entries, the last id, and each group's position and pending entries. A source does not replicate
+    /// consumers without entries, nor all times and counts of deliveries, so those are not compared.
+    fn check_stream(&mut self, key: &[u8], stream: &StreamValue<'_>, tag: Tag) -> anyhow::Result<()> {
+        let write_id = |reply: &mut ReplyWriter<'_>, id: StreamId| reply.write_bulk(id.to_string());
+        self.check_reply(tag, &[b"XLEN", key], |reply| reply.write_unsigned(stream.counters.length))?;
+        self.check_reply(tag, &[b"RKV.XLASTID", key], |reply| write_id(reply, stream.counters.last_id))?;
+        let mut entries = &stream.entries[..];
+        while let Some((first_id, _)) = entries.first() {
+            let mut chunk_bytes = 0;
+            let chunk_length = (entries.iter().take(SHORT_CHUNK.member_count))
+                .take_while(|(_, strings)| {
+                    let entry_bytes: usize = strings.iter().map(|string| string.len()).sum();
+                    let total_bytes = chunk_bytes + entry_bytes;
+                    std::mem::replace(&mut chunk_bytes, total_bytes) < SHORT_CHUNK.size_bytes
+                })
+                .count();
+            let chunk = entries.split_off(..chunk_length).expect("the chunk is a prefix");
+            let (start, count) = (first_id.to_string(), chunk_length.to_string());
+            self.check_reply(
+                tag,
+                &[b"XRANGE", key, start.as_bytes(), b"+", b"COUNT", count.as_bytes()],
+                |reply| {
+                    reply.write_array_header(chunk.len());
+                    for (id, strings) in chunk {
+                        reply.write_array_header(2);
+                        write_id(reply, *id);
+                        reply.write_array_header(strings.len());
+                        strings.iter().for_each(|string| reply.write_bulk(string));
+                    }
+                },
+            )?;
+        }
+        for group in &stream.groups {
+            self.check_reply(tag, &[b"RKV.XLASTID", key, &group.name], |reply| {
+                write_id(reply, group.position.last_id)
+            })?;
+            let owners = || group.consumers.iter().filter(|consumer| !consumer.pending_entries.is_empty());
+            let ids = || owners().flat_map(|consumer| &consumer.pending_entries).map(|entry| entry.0);
+            self.check_reply(tag, &[b"XPENDING", key, &group.name], |reply| {
+                reply.write_array_header(4);
+                reply.write_unsigned(ids().count() as u64);
+                let Some((first_id, last_id)) = ids().min().zip(ids().max()) else {
+                    return reply.write_raw(b"$-1\r\n$-1\r\n*-1\r\n");
+                };
+                write_id(reply, first_id);
+                write_id(reply, last_id);
+                reply.write_array_header(owners().count());
+                for consumer in owners() {
+                    reply.write_array_header(2);
+                    reply.write_bulk(&consumer.name);
+                    reply.write_bulk(consumer.pending_entries.len().to_string());
+                }
             })?;
         }
         Ok(())

@@ -8,8 +8,8 @@ use std::future::poll_fn;
 use std::task::Poll;
 
 use rushkv_client::{CallError, Cause, Client, Request};
-use rushkv_commands::{BlockingCondition, Command};
-use rushkv_resp::{Protocol, ReplyWriter};
+use rushkv_commands::{Command, resolve_command};
+use rushkv_resp::{Protocol, ReplyWriter, split_arguments};
 use rushkv_types::{Slot, Version};
 use tokio::time::Instant;
 
@@ -61,8 +61,6 @@ pub struct BlockedCommand<'a> {
 impl BlockedCommand<'_> {
     /// Returns the reply to `command`, which is encoded in `frame`.
     pub async fn execute_command(&mut self, command: Command<'_>, frame: &[u8]) -> CommandResult<Vec<u8>> {
-        let BlockingCondition { keys, timeout } =
-            command.get_blocking_condition().expect("the command can block");
         let slot = command.compute_slot()?.ok_or("ERR the command names no key")?;
         if command.get_inner_command().is_some() {
             let name = command.spec.name;
@@ -71,15 +69,22 @@ impl BlockedCommand<'_> {
             )
             .into());
         }
-        let deadline = timeout.and_then(|timeout| Instant::now().checked_add(timeout));
+        let resolved_frame = self.client.resolve_last_ids(slot, command).await.map_err(convert_call_error)?;
+        let frame = resolved_frame.as_deref().unwrap_or(frame);
+        let arguments = split_arguments(frame);
+        let condition = resolve_command(&arguments)?.get_blocking_condition().expect("the command can block");
+        let deadline = condition.timeout.and_then(|timeout| Instant::now().checked_add(timeout));
         loop {
             if let Some(reply) = self.attempt_command(slot, command, frame).await? {
                 return Ok(reply);
             }
             self.phase.set(BlockingPhase::Waiting);
             let wait = async {
-                let is_ready =
-                    self.client.wait_for_keys(slot, &keys, deadline).await.map_err(convert_call_error)?;
+                let is_ready = self
+                    .client
+                    .wait_for_condition(slot, &condition, deadline)
+                    .await
+                    .map_err(convert_call_error)?;
                 if is_ready && command.is_write() {
                     self.phase.set(BlockingPhase::Woken);
                     self.wait_for_input_state(|state| {

@@ -47,6 +47,7 @@ impl Database {
             b"hash" => self.execute_command(&[b"HGETALL", key]),
             b"set" => self.execute_command(&[b"SMEMBERS", key]),
             b"zset" => self.execute_command(&[b"ZRANGE", key, b"0", b"-1", b"WITHSCORES"]),
+            b"stream" => self.execute_command(&[b"XINFO", &b"STREAM"[..], key, b"FULL", b"COUNT", b"0"]),
             b"list" => self.execute_command(&[b"LRANGE", key, b"0", b"-1"]),
             _ => self.execute_command(&[b"GET", key]),
         };
@@ -97,6 +98,15 @@ fn write_varied_keys(database: &Database) -> Vec<Vec<u8>> {
         database.execute_command(command);
         keys.push(command[1].to_vec());
     }
+    // The pending entry 1-0 is trimmed. The other two streams are empty.
+    let script = "for i = 1, 600 do redis.call('XADD', KEYS[1], i, 'f', i, '', '') end \
+        redis.call('XGROUP', 'CREATE', KEYS[1], 'g', 0) redis.call('XGROUP', 'CREATECONSUMER', KEYS[1], 'g', 'idle') \
+        redis.call('XREADGROUP', 'GROUP', 'g', 'c', 'COUNT', 300, 'STREAMS', KEYS[1], '>') \
+        redis.call('XTRIM', KEYS[1], 'MINID', 2) redis.call('XDEL', KEYS[1], 600) redis.call('XACK', KEYS[1], 'g', 5) \
+        redis.call('XADD', KEYS[2], 'MAXLEN', 0, 7, 'f', 'v') redis.call('XGROUP', 'CREATE', KEYS[3], '', 0, 'MKSTREAM')";
+    let stream_keys = ["{stream}:1", "{stream}:2", "{stream}:3"];
+    assert_eq!(database.execute_command(&[&["EVAL", script, "3"][..], &stream_keys].concat()), Reply::Null);
+    keys.extend(stream_keys.map(Vec::from));
     for command in ["HSET", "SADD", "ZADD", "LPUSH"] {
         for member_count in [1, 255, 256, 257, 512, 30_000] {
             let key = format!("{command}:{member_count}");

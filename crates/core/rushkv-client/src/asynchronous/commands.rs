@@ -1,6 +1,6 @@
 //! Commands and transactions with decoded replies.
 
-use rushkv_commands::{BlockingCondition, CommandError, NO_SCRIPT_ERROR, resolve_command};
+use rushkv_commands::{CommandError, NO_SCRIPT_ERROR, resolve_command};
 use rushkv_resp::native::Watches;
 use rushkv_resp::{Arguments, Reply, encode_request};
 use rushkv_types::{Slot, Version, compute_slot};
@@ -149,22 +149,25 @@ impl Client {
                     format!("ERR the client cannot block inside '{name}'; it pops exactly once by itself");
                 Err(CommandError::from(message).into())
             }
-            Some(condition) => self.execute_blocking_command(&batch, condition).await,
+            Some(_) => match self.resolve_last_ids(batch.build_request(true)?.slot, command).await? {
+                Some(frame) => self.execute_blocking_command(&rushkv_resp::split_arguments(&frame)).await,
+                None => self.execute_blocking_command(&arguments).await,
+            },
         }
     }
 
-    /// Runs the only command of `batch` in transactions, where it does not block, and waits for its keys between them.
-    async fn execute_blocking_command(
-        &self,
-        batch: &Transaction,
-        BlockingCondition { keys, timeout }: BlockingCondition<'_>,
-    ) -> Result<Response, Error> {
+    /// Runs a blocking command in transactions, where it does not block, and waits for its keys between them.
+    async fn execute_blocking_command(&self, arguments: &[&[u8]]) -> Result<Response, Error> {
+        let batch = Transaction::new().add_command(arguments);
+        let condition = resolve_command(arguments)?.get_blocking_condition().expect("the command can block");
         let request = batch.build_request(true)?;
-        let deadline = timeout.and_then(|timeout| tokio::time::Instant::now().checked_add(timeout));
+        let deadline = condition.timeout.and_then(|timeout| tokio::time::Instant::now().checked_add(timeout));
         loop {
             let response = self.execute_abandonable_request(request, std::future::pending()).await?;
             let response = batch.decode_response(response, false, true)?;
-            if response.reply != Reply::Null || !self.wait_for_keys(request.slot, &keys, deadline).await? {
+            if response.reply != Reply::Null
+                || !self.wait_for_condition(request.slot, &condition, deadline).await?
+            {
                 return Ok(response);
             }
         }

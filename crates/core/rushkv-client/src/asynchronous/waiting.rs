@@ -5,6 +5,7 @@
 
 use std::time::Duration;
 
+use rushkv_commands::{BlockingCondition, Command};
 use rushkv_resp::{Reply, encode_request};
 use rushkv_types::Slot;
 use tokio::time::{Instant, sleep, timeout};
@@ -20,6 +21,31 @@ const WAIT_MARGIN: Duration = Duration::from_millis(100);
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 
 impl Client {
+    /// Returns the frame of `command`, which is in `slot`, with the current last id of a stream in place of each `$`, or `None`
+    /// if it has none. Its attempts then miss no entry that is added between them.
+    pub async fn resolve_last_ids(
+        &self,
+        slot: Slot,
+        command: Command<'_>,
+    ) -> Result<Option<Vec<u8>>, CallError> {
+        let mut commands = Vec::new();
+        command
+            .list_unresolved_streams()
+            .iter()
+            .for_each(|&key| encode_request(&mut commands, &[b"RKV.XLASTID", key]));
+        if commands.is_empty() {
+            return Ok(None);
+        }
+        let request = Request { slot, is_transaction: true, commands: &commands, ..Request::default() };
+        let reply = self.submit_request(request).await?.decode_reply();
+        // After an error, the first attempt of the command reports its own.
+        let ids = reply
+            .as_ref()
+            .and_then(Reply::as_array)
+            .and_then(|ids| ids.iter().map(Reply::as_bytes).collect::<Option<Vec<_>>>());
+        Ok(ids.map(|ids| command.encode_with_last_ids(&ids)))
+    }
+
     /// Returns true when a blocking command should run again, and false if none of `keys` exists at `deadline`.
     pub async fn wait_for_keys(
         &self,
@@ -27,14 +53,22 @@ impl Client {
         keys: &[&[u8]],
         deadline: Option<Instant>,
     ) -> Result<bool, CallError> {
+        let condition =
+            BlockingCondition { keys: keys.to_vec(), timeout: None, stream_ids: &[], group_member: None };
+        self.wait_for_condition(slot, &condition, deadline).await
+    }
+
+    /// Like [`Self::wait_for_keys`], for any blocking command. `deadline` replaces the timeout of `condition`.
+    pub async fn wait_for_condition(
+        &self,
+        slot: Slot,
+        condition: &BlockingCondition<'_>,
+        deadline: Option<Instant>,
+    ) -> Result<bool, CallError> {
         let has_timed_out = || deadline.is_some_and(|deadline| Instant::now() >= deadline);
         while !has_timed_out() {
             let remaining = deadline.map_or(Duration::MAX, |deadline| deadline - Instant::now());
-            // A timeout of 0 would mean none.
-            let seconds =
-                remaining.clamp(Duration::from_millis(1), MAX_WAIT_DURATION).as_secs_f64().to_string();
-            let mut commands = Vec::new();
-            encode_request(&mut commands, &[&[&b"RKV.AWAIT"[..]], keys, &[seconds.as_bytes()]].concat());
+            let commands = condition.encode_wait(remaining.min(MAX_WAIT_DURATION));
             let request = Request { slot, commands: &commands, ..Request::default() };
             let wait = self.get_waiting_client().submit_request(request);
             if let Ok(result) = timeout(remaining.saturating_add(WAIT_MARGIN), wait).await {

@@ -1,9 +1,11 @@
-//! Commands that wait for one of their keys to exist.
+//! Commands that wait for one of their keys to exist, or for an entry of a stream.
 //!
 //! A handler makes one attempt. The server keeps the request, and repeats it after a write to one of the keys.
 
+use rushkv_resp::encode_request;
 use rushkv_types::Duration;
 
+use super::streams::reads::ReadArguments;
 use super::{lists, sorted_sets};
 use crate::arguments::{MultiPop, parse_saturating_double};
 use crate::command::Command;
@@ -28,10 +30,39 @@ pub enum BlockingMode {
 /// What a blocking command waits for.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct BlockingCondition<'a> {
-    /// One of these keys must exist.
+    /// One of these keys must exist, or have a new entry.
     pub keys: Vec<&'a [u8]>,
     /// `None` means no timeout.
     pub timeout: Option<Duration>,
+    /// For a read of streams, the id of each key. Otherwise it is empty.
+    pub stream_ids: &'a [&'a [u8]],
+    /// The group and the consumer of `XREADGROUP`.
+    pub group_member: Option<[&'a [u8]; 2]>,
+}
+
+impl BlockingCondition<'_> {
+    /// Returns a read that replies with a key once the condition holds, or with null after `timeout`.
+    pub fn encode_wait(&self, timeout: Duration) -> Vec<u8> {
+        // A timeout of 0 would mean none.
+        let timeout = timeout.max(Duration::from_millis(1));
+        let (seconds, milliseconds) = (timeout.as_secs_f64().to_string(), timeout.as_millis().to_string());
+        let arguments: &[&[&[u8]]] = match (self.stream_ids, &self.group_member) {
+            ([], _) => &[&[b"RKV.AWAIT"], &self.keys, &[seconds.as_bytes()]],
+            (ids, None) => {
+                &[&[b"RKV.XAWAIT", b"BLOCK", milliseconds.as_bytes(), b"STREAMS"], &self.keys, ids]
+            }
+            (ids, Some(member)) => &[
+                &[b"RKV.XAWAIT", b"GROUP"],
+                member,
+                &[b"BLOCK", milliseconds.as_bytes(), b"STREAMS"],
+                &self.keys,
+                ids,
+            ],
+        };
+        let mut frame = Vec::new();
+        encode_request(&mut frame, &arguments.concat());
+        frame
+    }
 }
 
 impl<'a> Command<'a> {
@@ -41,13 +72,29 @@ impl<'a> Command<'a> {
         let Some(position) = self.spec.timeout else {
             return self.get_inner_command()?.get_blocking_condition();
         };
+        if position == TimeoutPosition::BlockOption {
+            let ReadArguments { keys, ids, timeout, member, .. } =
+                ReadArguments::parse_arguments(self.arguments).ok()?;
+            return Some(BlockingCondition {
+                timeout: timeout?,
+                keys: keys.to_vec(),
+                stream_ids: ids,
+                group_member: member,
+            });
+        }
         let timeout_index = if position == TimeoutPosition::First { 1 } else { self.arguments.len() - 1 };
         let timeout = parse_timeout(self.arguments[timeout_index]).ok()?;
         let mut keys = self.get_keys().into_vec();
         if matches!(self.spec.name, "blmove" | "brpoplpush") {
             keys.truncate(1);
         }
-        Some(BlockingCondition { keys, timeout })
+        Some(BlockingCondition { keys, timeout, stream_ids: &[], group_member: None })
+    }
+
+    /// Returns false for a write that never ends the wait of a blocked command, although it changes its key.
+    pub fn may_unblock(&self) -> bool {
+        self.is_write()
+            && !matches!(self.spec.name, "xack" | "xreadgroup" | "xclaim" | "xautoclaim" | "xdel" | "xtrim")
     }
 }
 
@@ -62,7 +109,7 @@ fn parse_timeout(argument: &[u8]) -> Result<Option<Duration>> {
 }
 
 /// Blocks or replies with null, unless the attempt `has_replied`.
-fn finish_attempt(context: &mut Context<'_>, has_replied: bool) -> Result {
+pub(super) fn finish_attempt(context: &mut Context<'_>, has_replied: bool) -> Result {
     match context.options.blocking_mode {
         _ if has_replied => {}
         BlockingMode::Enabled => return Err(Failure::Blocked),

@@ -10,6 +10,8 @@ use crate::collection::{encode_score, hash_member};
 use crate::context::{Context, MAX_REPLY_BYTES};
 use crate::error::{CORRUPT_DATA, Failure, Result, SYNTAX_ERROR, fail_with, refuse_with};
 use crate::list::{End, List};
+use crate::stream::Stream;
+use crate::stream::value::put_stream;
 use crate::view::{Header, Key, ObjectType, View};
 
 const BAD_FORMAT: &str = "ERR Bad data format";
@@ -34,6 +36,9 @@ pub(crate) fn execute_dump(context: &mut Context<'_>, arguments: &[&[u8]]) -> Re
         ObjectType::Set => PayloadWriter::start_set(member_count),
         ObjectType::SortedSet => PayloadWriter::start_sorted_set(member_count),
         ObjectType::List => PayloadWriter::start_list(member_count),
+        ObjectType::Stream => PayloadWriter::from_stream(
+            &Stream::open(context, arguments[1])?.ok_or(CORRUPT_DATA)?.read_value()?,
+        ),
     };
     let check_size = |writer: &PayloadWriter| {
         check_limit("reply", writer.get_size(), MAX_REPLY_BYTES).map_err(Failure::Oversized)
@@ -49,7 +54,7 @@ pub(crate) fn execute_dump(context: &mut Context<'_>, arguments: &[&[u8]]) -> Re
         if remaining_count > 0 {
             return fail_with(CORRUPT_DATA);
         }
-    } else {
+    } else if object_type != ObjectType::Stream {
         context.open_collection(arguments[1], object_type)?.visit_members(|member| {
             writer.write_string(member.name);
             match object_type {
@@ -162,6 +167,17 @@ pub fn check_value_sizes(value: &Value<'_>) -> std::result::Result<(), LimitErro
             fields.iter().try_for_each(|field| check_name(&field.0).and(check_string(&field.1)))
         }
         Value::SortedSet(members) => members.iter().try_for_each(|member| check_name(&member.0)),
+        Value::Stream(stream) => {
+            stream.entries.iter().flat_map(|entry| &entry.1).try_for_each(|string| check_string(string))?;
+            let consumers =
+                stream.groups.iter().flat_map(|group| &group.consumers).map(|consumer| &consumer.name);
+            stream
+                .groups
+                .iter()
+                .map(|group| &group.name)
+                .chain(consumers)
+                .try_for_each(|name| check_name(name))
+        }
         Value::Unsupported(_) => Ok(()),
     }
 }
@@ -185,6 +201,7 @@ fn prepare_value(value: &mut Value<'_>) -> Result<(ObjectType, usize)> {
     check_value_sizes(value)?;
     let (object_type, member_count) = match value {
         Value::String(_) => return Ok((ObjectType::String, 0)),
+        Value::Stream(stream) => return Ok((ObjectType::Stream, stream.entries.len())),
         Value::List(items) => (ObjectType::List, Some(items.len())),
         Value::Set(members) => (ObjectType::Set, sort_members(members, |member| member)),
         Value::Hash(fields) => (ObjectType::Hash, sort_members(fields, |field| &field.0)),
@@ -210,6 +227,7 @@ fn put_value(context: &mut Context<'_>, key: Key<'_>, header: Header<'_>, value:
             list.save_header(context);
             return Ok(());
         }
+        Value::Stream(stream) => return put_stream(context, key.name, header.expires_at, stream),
         Value::Set(members) => members.iter().try_for_each(|member| {
             context.put_member(key, member, &[]);
             context.check_output_size()

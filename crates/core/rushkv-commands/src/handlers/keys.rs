@@ -136,9 +136,16 @@ pub(crate) fn execute_memory(context: &mut Context<'_>, arguments: &[&[u8]]) -> 
         context.reply.write_null();
         return Ok(());
     };
-    let samples = context.open_collection(key, header.object_type)?.read_members(0, sample_count)?;
-    let sampled_bytes: usize = samples.iter().map(|member| member.name.len() + member.value.len()).sum();
-    let element_bytes = sampled_bytes / samples.len().max(1);
+    let (mut sampled_bytes, mut sampled_count) = (0, 0);
+    let limit = sample_count.min(header.member_count);
+    let scan = ElementScan { start: MEMBERS_START, end: SCORES_END, is_reverse: false, limit };
+    context.open_collection(key, header.object_type)?.scan_elements(scan, |element, value| {
+        // The record's overhead covers the hash before the name.
+        sampled_bytes += element.len().saturating_sub(5) + value.len();
+        sampled_count += 1;
+        Ok(())
+    })?;
+    let element_bytes = sampled_bytes / sampled_count.max(1);
     let record_bytes = RECORD_OVERHEAD_BYTES + key.len() as u64;
     let header_bytes = record_bytes + header.value.len() as u64;
     context

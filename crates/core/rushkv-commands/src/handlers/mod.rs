@@ -16,5 +16,6 @@ pub(crate) mod sampling;
 mod selection;
 pub(crate) mod sets;
 pub(crate) mod sorted_sets;
+pub(crate) mod streams;
 pub(crate) mod strings;
 pub(crate) mod versions;

@@ -1,11 +1,11 @@
 //! Commands that expose the version of a key.
 
-use rushkv_types::{FeatureVersion, Version};
+use rushkv_types::Version;
 
 use crate::arguments::parse_count;
 use crate::command::resolve_command;
 use crate::context::Context;
-use crate::error::{NOT_AN_INTEGER, Result, SYNTAX_ERROR, fail_with, refuse_with};
+use crate::error::{NOT_AN_INTEGER, Result, SYNTAX_ERROR, fail_with};
 use crate::execute::Watch;
 use crate::mutation::Change;
 use crate::view::{Header, Key, Keyspace, ObjectType};
@@ -63,9 +63,7 @@ pub(crate) fn execute_ifversion(context: &mut Context<'_>, arguments: &[&[u8]]) 
 /// that, because none makes a million entries per second. So no later write matches a version from before a restore.
 pub(crate) fn execute_advance(context: &mut Context<'_>, _: &[&[u8]]) -> Result {
     let environment = context.environment;
-    if environment.feature_version < FeatureVersion::V1 {
-        return refuse_with("ERR RKV.ADVANCE needs feature version 1; run `rushkv admin upgrade finalize`");
-    }
+    context.require_feature_version("RKV.ADVANCE")?;
     let version_offset = Version((environment.now * 1000).saturating_sub(environment.next_version.0));
     // A version therefore shows whether its write precedes the offset.
     if version_offset >= environment.get_write_version() {

@@ -123,8 +123,32 @@ fn normalize_reply(arguments: &[&[u8]], reply: &[u8]) -> String {
         b"HRANDFIELD" | b"SRANDMEMBER" | b"ZRANDMEMBER" if matches!(decode_reply(reply), Reply::Bulk(_)) => {
             "member".into()
         }
+        b"XINFO" | b"XPENDING" if is_aggregate => describe_stream_reply(&decode_reply(reply)),
         _ => reply.escape_ascii().to_string(),
     }
+}
+
+/// Describes a reply of `XINFO` or `XPENDING` without its times, and without the size of Valkey's radix tree.
+fn describe_stream_reply(reply: &Reply<'_>) -> String {
+    let items: Vec<_> = match reply {
+        Reply::Array(items) => items.iter().collect(),
+        Reply::Map(pairs) => pairs.iter().flat_map(|(key, value)| [key, value]).collect(),
+        _ => return format!("{reply:?}"),
+    };
+    let is_pending_entry = matches!(items[..], [Reply::Bulk(_), .., Reply::Integer(_), Reply::Integer(_)]);
+    let describe_item = |index: usize| match (items[index.saturating_sub(1)].as_bytes(), items[index]) {
+        (Some(b"radix-tree-keys" | b"radix-tree-nodes" | b"seen-time" | b"idle"), Reply::Integer(_)) => {
+            "number".into()
+        }
+        (Some(b"active-time" | b"inactive"), Reply::Integer(0..)) => "time".into(),
+        _ if is_pending_entry && index + 2 == items.len() => "time".into(),
+        (_, item) => describe_stream_reply(item),
+    };
+    format!(
+        "{:?} {:?}",
+        std::mem::discriminant(reply),
+        (0..items.len()).map(describe_item).collect::<Vec<_>>()
+    )
 }
 
 /// Rewrites the scores in a page of `ZSCAN`, which Valkey prints with 17 digits for some encodings.

@@ -88,10 +88,34 @@ const TEMPLATES: &[&str] = &[
     "BLMPOP $timeout 1,$list|2,$list,$list|$small,$list LEFT|RIGHT ?COUNT,$small",
     "BZPOPMIN|BZPOPMAX +$zset $timeout",
     "BZMPOP $timeout 1,$zset|2,$zset,$zset MIN|MAX ?COUNT,$small",
-    "COPY $string,$string|$hash,$hash|$set,$set|$zset,$zset|$list,$list ?DB,0 ?REPLACE",
+    "XADD $stream ?NOMKSTREAM $id +$member,$value",
+    "XADD $stream 9000000000005-*|9000000000006-*|9000000000009-* +$member,$value",
+    "XADD $stream 9000000000009-* $member $value",
+    "XADD $stream MAXLEN,$length|MAXLEN,=,$length|MINID,$id ?NOMKSTREAM 9000000000009-* $member $value",
+    // The entries that `~` keeps depend on Valkey's nodes, unless it keeps none or all.
+    "XTRIM $stream MAXLEN,$length|MINID,=,$id|MAXLEN,~,0|MAXLEN,~,1000|LIMIT,$small ?LIMIT,0|MINID,1",
+    "XDEL $stream +$id",
+    "XLEN $stream",
+    "XRANGE|XREVRANGE $stream $idbound $idbound ?COUNT,$small",
+    "XRANGE $stream - +",
+    "XSETID $stream $id ?ENTRIESADDED,$length ?MAXDELETEDID,$id",
+    "XREAD ?COUNT,$small ?BLOCK,$small ?NOACK STREAMS $stream,$readid|$stream,$stream,$readid,$readid",
+    "XGROUP CREATE $stream $group 0|0|$readid ?MKSTREAM ?ENTRIESREAD,$small",
+    "XGROUP SETID,$stream,$group,$readid|DESTROY,$stream,$group|bogus ?ENTRIESREAD,$small",
+    "XGROUP CREATECONSUMER|DELCONSUMER $stream $group $consumer",
+    "XREADGROUP GROUP $group $consumer ?COUNT,$small ?BLOCK,1 ?NOACK STREAMS $stream,>|x1,x2,>,>",
+    "XREADGROUP GROUP $group $consumer COUNT 2 STREAMS $stream >",
+    "XREADGROUP GROUP $group $consumer ?COUNT,$small STREAMS $stream 0|$readid",
+    "XACK $stream $group +$id",
+    "XPENDING $stream $group",
+    "XPENDING $stream $group ?IDLE,$idle -,+|$idbound,$idbound $small ?$consumer",
+    "XCLAIM $stream $group $consumer $idle +$id ?FORCE ?JUSTID ?RETRYCOUNT,$small ?TIME,1|IDLE,0 ?LASTID,$id",
+    "XAUTOCLAIM $stream $group $consumer $idle -|$idbound ?COUNT,$small ?JUSTID",
+    "XINFO STREAM,$stream|GROUPS,$stream|CONSUMERS,$stream,$group|STREAM,$stream,FULL ?COUNT,$small",
+    "COPY $string,$string|$hash,$hash|$set,$set|$zset,$zset|$list,$list|$stream,$stream ?DB,0 ?REPLACE",
     "DEL|UNLINK|EXISTS|TOUCH $any ?$any",
     "TYPE|PERSIST|TTL|PTTL|EXPIRETIME|PEXPIRETIME $any",
-    "RENAME|RENAMENX $string,$string|$hash,$hash|$set,$set|$zset,$zset|$list,$list",
+    "RENAME|RENAMENX $string,$string|$hash,$hash|$set,$set|$zset,$zset|$list,$list|$stream,$stream",
     "EXPIRE|PEXPIRE $any $ttl ?NX|XX",
     "EXPIREAT,$any,$seconds|PEXPIREAT,$any,$milliseconds ?NX|XX|GT|LT ?XX|GT",
     "PING|ECHO|NOSUCHCOMMAND ?$value",
@@ -99,7 +123,25 @@ const TEMPLATES: &[&str] = &[
 
 /// Times are in the past or far in the future, so that no reply depends on when a command runs.
 const OPERANDS: &[(&str, &str)] = &[
-    ("any", "$string $hash $set $zset $list"),
+    ("any", "$string $hash $set $zset $list $stream"),
+    ("stream", "x1 x1 x2 x1 x1 x2 x1 x1 x2 x1 x1 x2 mixed"),
+    ("group", "g1 g1 g1 g2"),
+    ("consumer", "c1 c1 c2 c3"),
+    ("length", "2 3 5 8 20 20 $small"),
+    ("idle", "0 0 0 0 -1 1000000000 x"),
+    (
+        "id",
+        "$recentid $recentid $recentid $recentid 1 5-1 0 0-1 9000000000005-0 9000000000006-1 1-x - 18446744073709551616",
+    ),
+    (
+        "recentid",
+        "9000000000009 9000000000009-1 9000000000009-2 9000000000009-3 9000000000009-4 9000000000009-5 9000000000009-7",
+    ),
+    (
+        "idbound",
+        "- + - + $id $id (9000000000009-1 (9000000000009 (0-0 (- (18446744073709551615-18446744073709551615",
+    ),
+    ("readid", "0 $id $id $id $ + >"),
     ("list", "l1 l2 l3 l1 l2 l3 l1 l2 l3 l1 l2 l3 mixed"),
     ("item", "a a b b c d  $long"),
     ("timeout", "0 0 1 0.001 2.5 1e3 -1 x 1e17"),
@@ -137,7 +179,7 @@ fn choose_item<'a>(random: &mut Random, items: impl Iterator<Item = &'a str> + C
 }
 
 fn expand_word(random: &mut Random, word: &'static str) -> &'static str {
-    let Some(name) = word.strip_prefix('$') else { return word };
+    let Some(name) = word.strip_prefix('$').filter(|name| !name.is_empty()) else { return word };
     let (_, operands) = OPERANDS.iter().find(|entry| entry.0 == name).unwrap();
     let operand = choose_item(random, operands.split(' '));
     expand_word(random, operand)

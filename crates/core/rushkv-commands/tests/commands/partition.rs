@@ -14,7 +14,7 @@ use rushkv_commands::{
 };
 use rushkv_resp::native::Envelope;
 use rushkv_resp::{Protocol, ReplyWriter};
-use rushkv_types::{Version, WallTime};
+use rushkv_types::{FeatureVersion, Version, WallTime};
 
 type OwnedKey = (Keyspace, Vec<u8>);
 
@@ -118,6 +118,7 @@ impl Partition {
             partition_time: self.partition_time,
             next_version: self.version + 1,
             seed: self.seed,
+            feature_version: FeatureVersion::LATEST,
             ..Environment::default()
         };
         let (mut reply, mut mutations) = (b"earlier reply".to_vec(), MutationBuffer::default());

@@ -8,14 +8,17 @@
 //! Unless it blocks again, it then makes the next request of each of its keys ready. `RKV.ONCE` also waits for the hidden
 //! key of its record, which another attempt may write.
 //!
+//! Readers of a stream wait for different ids or groups, so a write makes all of them ready. The first attempt of `XREAD` fixes
+//! each `$`.
+//!
 //! Once per [`RECHECK_INTERVAL`], a blocked request asks for a confirmation without losing its position. So no client stays
 //! blocked on a server that has been replaced without learning it.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use rushkv_commands::{BlockingMode, Command, Key, Keyspace, RequestBody};
+use rushkv_commands::{BlockingMode, Command, RequestBody, View, read_last_stream_id};
 use rushkv_replication::{Arrival, Route};
-use rushkv_store::iter_written_keys;
+use rushkv_store::{Call, iter_written_keys};
 use rushkv_types::driver::Host;
 use rushkv_types::{Duration, Instant, PartitionId, Slot};
 
@@ -39,19 +42,35 @@ struct BlockedRequest {
     due_at: Instant,
 }
 
+/// What a request waits for in a key.
+#[derive(Clone, Copy, PartialEq)]
+enum KeyIndex {
+    Item,
+    OnceRecord,
+    StreamEntry,
+}
+
 /// The blocked requests of one slot.
 #[derive(Default)]
 struct BlockedSlot {
-    /// The requests that wait for each key, by its keyspace and its name.
-    by_key: [BTreeMap<Vec<u8>, BTreeSet<BlockingOrder>>; 2],
+    /// The requests that wait for each key, by [`KeyIndex`] and its name.
+    by_key: [BTreeMap<Vec<u8>, BTreeSet<BlockingOrder>>; 3],
     ready: BTreeSet<BlockingOrder>,
     /// Whether a parked request has [`RequestHeader::has_precedence`].
     has_running_request: bool,
 }
 
 impl BlockedSlot {
-    fn mark_key_ready(&mut self, key: Key<'_>) {
-        self.ready.extend(self.by_key[key.keyspace as usize].get(key.name).and_then(BTreeSet::first));
+    /// Makes the oldest request ready that may take what another has left in `key`.
+    fn mark_successor_ready(&mut self, index: KeyIndex, key: &[u8]) {
+        if index != KeyIndex::StreamEntry {
+            self.ready.extend(self.by_key[index as usize].get(key).and_then(BTreeSet::first));
+        }
+    }
+
+    fn mark_key_ready(&mut self, key: &[u8]) {
+        self.mark_successor_ready(KeyIndex::Item, key);
+        self.ready.extend(self.by_key[KeyIndex::StreamEntry as usize].get(key).into_iter().flatten());
     }
 
     fn has_blocked_request(&self) -> bool {
@@ -66,6 +85,8 @@ pub(crate) struct BlockedRequests {
     slots: BTreeMap<Slot, BlockedSlot>,
     by_due_time: BTreeSet<(Instant, BlockingOrder)>,
     insertion_count: u64,
+    /// The command that replaces that of the request which has just blocked.
+    resolved_frame: Option<Vec<u8>>,
 }
 
 /// Returns the time at which a command with `timeout` replies with null.
@@ -76,12 +97,13 @@ fn compute_deadline(header: &RequestHeader, timeout: Option<Duration>) -> Instan
 }
 
 /// Calls `visit` with each key that `request` waits for, and returns its deadline.
-fn visit_awaited_keys(request: &ParkedRequest, mut visit: impl FnMut(Key<'_>)) -> Instant {
+fn visit_awaited_keys(request: &ParkedRequest, mut visit: impl FnMut(KeyIndex, &[u8])) -> Instant {
     request.visit_request(|request| {
         let condition = request.commands[0].get_blocking_condition().expect("the command has blocked");
-        condition.keys.into_iter().map(Key::from_user).for_each(&mut visit);
+        let index = if condition.stream_ids.is_empty() { KeyIndex::Item } else { KeyIndex::StreamEntry };
+        condition.keys.into_iter().for_each(|key| visit(index, key));
         if let Some(name) = request.commands[0].build_record_name() {
-            visit(Key::from_hidden(&name));
+            visit(KeyIndex::OnceRecord, &name);
         }
         compute_deadline(&request.header, condition.timeout)
     })
@@ -103,10 +125,12 @@ impl BlockedRequests {
     /// Adds a request that has blocked. One that has blocked before keeps its position.
     pub(crate) fn insert_request(&mut self, mut request: ParkedRequest) {
         self.insertion_count += 1;
+        request.resolved_frame =
+            self.resolved_frame.take().map(Vec::into_boxed_slice).or(request.resolved_frame);
         let order = *request.blocking_order.get_or_insert((request.header.received_at, self.insertion_count));
         let by_key = &mut self.slots.entry(request.header.slot).or_default().by_key;
-        let deadline = visit_awaited_keys(&request, |key| {
-            by_key[key.keyspace as usize].entry(key.name.to_vec()).or_default().insert(order);
+        let deadline = visit_awaited_keys(&request, |index, key| {
+            by_key[index as usize].entry(key.to_vec()).or_default().insert(order);
         });
         let (checked_at, due_at) =
             (request.header.ready_at, deadline.min(request.held_since + RECHECK_INTERVAL));
@@ -133,12 +157,12 @@ impl BlockedRequests {
         self.by_due_time.remove(&(due_at, order));
         let slot = self.slots.get_mut(&request.header.slot).expect("a blocked request has keys");
         let is_ready = slot.ready.remove(&order);
-        visit_awaited_keys(&request, |key| {
-            let by_name = &mut slot.by_key[key.keyspace as usize];
-            if by_name.get_mut(key.name).is_some_and(|orders| orders.remove(&order) && orders.is_empty()) {
-                by_name.remove(key.name);
+        visit_awaited_keys(&request, |index, key| {
+            let by_name = &mut slot.by_key[index as usize];
+            if by_name.get_mut(key).is_some_and(|orders| orders.remove(&order) && orders.is_empty()) {
+                by_name.remove(key);
             } else if is_ready {
-                slot.mark_key_ready(key);
+                slot.mark_successor_ready(index, key);
             }
         });
         if !slot.has_blocked_request() && !slot.has_running_request {
@@ -163,18 +187,22 @@ impl WaitingRequests {
         // A script may change any key of its slot. The writes of the slot wait for every request that is woken in vain.
         if writes().any(|command| command.get_script_command().is_some()) {
             match iter_written_keys(entry) {
-                Some(keys) => keys.for_each(|key| blocked_slot.mark_key_ready(Key::from_user(key))),
-                None => blocked_slot.ready.extend(
-                    blocked_slot.by_key[Keyspace::User as usize].values().filter_map(BTreeSet::first),
-                ),
+                Some(keys) => keys.for_each(|key| blocked_slot.mark_key_ready(key)),
+                None => {
+                    let [items, _, streams] = &blocked_slot.by_key;
+                    blocked_slot
+                        .ready
+                        .extend(items.values().filter_map(BTreeSet::first).chain(streams.values().flatten()))
+                }
             }
         } else {
             writes()
+                .filter(|command| command.may_unblock())
                 .flat_map(|command| command.get_keys())
-                .for_each(|key| blocked_slot.mark_key_ready(Key::from_user(key)));
+                .for_each(|key| blocked_slot.mark_key_ready(key));
         }
         for name in writes().filter_map(Command::build_record_name) {
-            blocked_slot.mark_key_ready(Key::from_hidden(&name));
+            blocked_slot.mark_successor_ready(KeyIndex::OnceRecord, &name);
         }
         if !blocked_slot.has_running_request {
             self.start_ready_request(slot, now);
@@ -202,7 +230,7 @@ impl WaitingRequests {
     /// Passes the precedence of `request`, which may have left elements in its keys, to the next ready request.
     pub(crate) fn pass_precedence(&mut self, request: &ParkedRequest, now: Instant) {
         let slot = self.blocked.slots.get_mut(&request.header.slot).expect("the slot has a running request");
-        visit_awaited_keys(request, |key| slot.mark_key_ready(key));
+        visit_awaited_keys(request, |index, key| slot.mark_successor_ready(index, key));
         self.start_ready_request(request.header.slot, now);
     }
 
@@ -244,7 +272,27 @@ impl Server {
         }
     }
 
-    /// Wakes the blocked requests of `partition`, which has been demoted.
+    /// Returns the wait of `request`, which has blocked.
+    pub(crate) fn block_request(&mut self, request: &Request<'_>) -> Wait {
+        let (command, header) = (request.commands[0], &request.header);
+        let keys = command.list_unresolved_streams();
+        self.waiting.blocked.resolved_frame = None;
+        if !keys.is_empty() {
+            let call = Call { ticket: header.ticket, ..self.create_call(header.partition) };
+            let read_ids = |view: &dyn View, _: &mut _| {
+                keys.iter().map(|key| read_last_stream_id(view, key, call.wall_time)).collect()
+            };
+            match self.store.execute_internal::<Vec<_>>(call, read_ids) {
+                Ok((ids, _)) => {
+                    self.waiting.blocked.resolved_frame = Some(command.encode_with_last_ids(&ids))
+                }
+                Err(ticket) => return Wait::Load(ticket),
+            }
+        }
+        Wait::Keys
+    }
+
+    /// Wakes the blocked requests of `partition`, which has been demoted or flushed.
     pub(crate) fn wake_blocked_partition(&mut self, partition: PartitionId) {
         let requests = self.waiting.blocked.requests.iter();
         let selected = requests.filter(|(_, blocked)| blocked.request.header.partition == partition);

@@ -419,7 +419,7 @@ impl Server {
             }
         };
         match self.confirm_read(host, header) {
-            _ if reply.is_empty() => Some(Wait::Keys),
+            _ if reply.is_empty() => Some(self.block_request(original)),
             false => Some(Wait::Confirmation(partition)),
             true => self.deliver_read(host, original, commit_dependency.max(verdict.record_version), reply),
         }
@@ -528,6 +528,7 @@ impl Server {
             Outcome::Write(payload) => {
                 let entry = self.replicator.append_entry(partition, payload);
                 self.await_own_entry(request, entry, reply);
+                self.wake_blocked_partition(partition);
                 return None;
             }
             Outcome::Read => None,

@@ -215,6 +215,8 @@ pub(crate) struct ParkedRequest {
     /// The watches, followed by the frames unless those are shared.
     bytes: Vec<u8>,
     shared_frames: Option<Box<(SharedBuffer, Range<usize>)>>,
+    /// Replaces the frames once a blocked `XREAD` has fixed its ids.
+    pub resolved_frame: Option<Box<[u8]>>,
 }
 
 impl ParkedRequest {
@@ -238,6 +240,7 @@ impl ParkedRequest {
             watch_bytes: request.watches.len(),
             bytes,
             shared_frames,
+            resolved_frame: None,
         }
     }
 
@@ -302,6 +305,7 @@ impl ParkedRequest {
     pub(crate) fn visit_request<T>(&self, visit: impl FnOnce(&Request<'_>) -> T) -> T {
         let (watches, frames) = self.bytes.split_at(self.watch_bytes);
         let (buffer, frames) = match self.shared_frames.as_deref() {
+            _ if let Some(frame) = &self.resolved_frame => (None, &**frame),
             Some((buffer, range)) => (Some(buffer), &buffer.0[range.clone()]),
             None => (None, frames),
         };

@@ -16,11 +16,13 @@ use crate::StoreSettings;
 
 const COMMANDS_PER_SEED: usize = 1500;
 const SCRIPT: &[u8] = b"return redis.pcall(unpack(ARGV))";
-const KEYS: &str = "s1 s2 s3 h1 h2 t1 t2 t3 z1 z2 z3 l1 l2 l3 names mixed";
+const KEYS: &str = "s1 s2 s3 h1 h2 t1 t2 t3 z1 z2 z3 l1 l2 l3 x1 x2 names mixed";
 /// The commands for which the generator has no template. `$payload` is the reply of the last `DUMP`.
 const FURTHER_COMMANDS: &str = "DUMP z1, DUMP l1, RESTORE mixed 0 $payload REPLACE IDLETIME 1, MEMORY USAGE z1 SAMPLES 1, \
     RKV.ADVANCE z1, RKV.RETURN l1 9007199254740993 LPUSH l1 a, RKV.RETURN z1 9007199254740993 ZADD z1 NX 1 a, \
     RKV.VERSION z1, RKV.VERSION mixed WATCH, RKV.IFVERSION mixed 0 LRANGE l1 0 1, RKV.ONCE z1 1 ZPOPMIN z1 1, \
+    DUMP x1, RKV.XAWAIT GROUP g1 c1 STREAMS x1 >, RKV.XLASTID x1 g1, RKV.XRESTORE x1 g1 GROUP 1 1, \
+    RKV.XRESTORE x1 g1 CONSUMER c1 1 1, RKV.XRESTORE x1 g1 PENDING c1 1 1 1, XADD x1 MAXLEN ~ 1 LIMIT 1 * a 1, \
     RKV.AWAIT l1 1, EVAL return(ARGV) 1 z1 1, EVAL_RO return(KEYS) 1 z1, EVALSHA 1 1 z1, EVALSHA_RO 1 1 z1, TIME, \
     SELECT 0, COMMAND GETKEYS ZUNION 1 z1, COMMAND INFO get, UNWATCH";
 const EXTREME_WORDS: &str = "0 -1 1 127 128 129 299 300 301 -300 -301 65536 2147483647 2147483648 -2147483648 \

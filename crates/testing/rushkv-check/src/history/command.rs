@@ -3,7 +3,7 @@
 const SCRIPT_SOURCE: &str =
     "return{redis.pcall(unpack(ARGV,2,ARGV[1]+1)),redis.pcall(unpack(ARGV,ARGV[1]+2))}";
 
-const READ_COMMANDS: [&str; 38] = [
+const READ_COMMANDS: &[&str] = &[
     "GET",
     "MGET",
     "STRLEN",
@@ -33,6 +33,11 @@ const READ_COMMANDS: [&str; 38] = [
     "ZRANGE",
     "ZREVRANGE",
     "ZRANGEBYSCORE",
+    "XLEN",
+    "XRANGE",
+    "XREVRANGE",
+    "XREAD",
+    "XPENDING",
     "RKV.VERSION",
     "WATCH",
     "KEYS",
@@ -90,7 +95,7 @@ pub(super) fn split_script_calls<'a, 'w>(words: &'w [&'a str]) -> [&'w [&'a str]
     words.get(5..).and_then(|calls| calls.split_at_checked(first_length)).unwrap_or_default().into()
 }
 
-fn list_keys<'a>(words: &[&'a str]) -> Vec<&'a str> {
+pub(super) fn list_keys<'a>(words: &[&'a str]) -> Vec<&'a str> {
     match words {
         ["MGET" | "DEL" | "EXISTS" | "RENAME" | "RENAMENX", keys @ ..] => keys.to_vec(),
         ["MSET" | "MSETNX", pairs @ ..] => pairs.iter().copied().step_by(2).collect(),
@@ -104,6 +109,7 @@ fn list_keys<'a>(words: &[&'a str]) -> Vec<&'a str> {
             split_script_calls(words).into_iter().flat_map(list_keys).collect()
         }
         ["RKV.ONCE" | "RKV.IFVERSION", key, _, inner @ ..] => [vec![*key], list_keys(inner)].concat(),
+        ["XGROUP", _, key, ..] | ["XREAD" | "XREADGROUP", .., key, _] => vec![key],
         [_, key, ..] => vec![key],
         _ => Vec::new(),
     }

@@ -23,6 +23,16 @@ pub(super) fn format_payload(value: &Value) -> String {
         Value::SortedSet(scores) => ("zset", format_pairs(scores)),
         Value::Set(members) => ("set", members.iter().cloned().collect()),
         Value::List(items) => ("list", items.iter().cloned().collect()),
+        Value::Stream(stream) => {
+            let entries = stream.entries.iter().map(|(sequence, value)| format!("1-{sequence}=f={value}"));
+            let owners = stream.group.iter().flat_map(|group| &group.owners);
+            (
+                "stream",
+                entries
+                    .chain(owners.map(|(sequence, consumer)| format!("1-{sequence}={consumer}")))
+                    .collect(),
+            )
+        }
     };
     format!("{PREFIX}{type_name}:{}", members.join(","))
 }
@@ -53,6 +63,7 @@ pub(super) fn encode_payload(value: &Value) -> Vec<u8> {
     let writer = match value {
         Value::String(text) => PayloadWriter::from_string(text.as_bytes()),
         Value::List(items) => write_strings(PayloadWriter::start_list(items.len() as u64), &mut items.iter()),
+        Value::Stream(_) => unreachable!("no history restores a stream"),
         Value::Set(members) => {
             write_strings(PayloadWriter::start_set(members.len() as u64), &mut members.iter())
         }
@@ -87,9 +98,21 @@ pub(super) fn describe_payload(bytes: &[u8]) -> Option<String> {
         Decoded::SortedSet(scores) => {
             ("zset", scores.iter().map(|(name, score)| format!("{}={score}", format_text(name))).collect())
         }
+        Decoded::Stream(stream) => {
+            let consumers = stream.groups.iter().flat_map(|group| &group.consumers);
+            let owners: BTreeMap<_, _> = consumers
+                .flat_map(|consumer| {
+                    consumer.pending_entries.iter().map(|entry| (entry.0, vec![consumer.name.clone()]))
+                })
+                .collect();
+            let format_entry = |(id, strings): (_, Vec<_>)| {
+                format!("{id}={}", strings.iter().map(format_text).collect::<Vec<_>>().join("="))
+            };
+            ("stream", stream.entries.into_iter().chain(owners).map(format_entry).collect())
+        }
         Decoded::Unsupported(_) => return None,
     };
-    if type_name != "list" {
+    if !matches!(type_name, "list" | "stream") {
         members.sort_by(|first, second| first.split('=').next().cmp(&second.split('=').next()));
     }
     Some(format!("{PREFIX}{type_name}:{}", members.join(",")))

@@ -81,7 +81,8 @@ impl Request {
         let mut words = command.split(' ');
         let skipped_count = match words.next() {
             Some("EVAL" | "EVALSHA" | "EVAL_RO" | "EVALSHA_RO" | "BLMPOP" | "BZMPOP") => 2,
-            Some("LMPOP") => 1,
+            Some("LMPOP" | "XGROUP") => 1,
+            Some("XREAD" | "XREADGROUP") => return words.nth_back(1).unwrap_or(""),
             _ => 0,
         };
         words.nth(skipped_count).unwrap_or("")

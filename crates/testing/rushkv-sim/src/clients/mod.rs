@@ -121,6 +121,7 @@ impl Clients {
             max_ttl: MAX_TTL,
             rotation_period: ROTATION_PERIOD,
             max_value_bytes: plan.load.max_value_bytes,
+            has_streams: plan.load.has_streams,
             ..GeneratorSettings::default()
         };
         let create_client = |index: usize| {

@@ -89,6 +89,7 @@ fn create_plan(seed: u64) -> Plan {
         expiry_margin_ms: None,
         hash_key_count: 4,
         max_value_bytes: 0,
+        has_streams: false,
     };
     let topology = Topology {
         manager_count: MANAGERS.len(),

@@ -42,6 +42,7 @@ mod shared_connections;
 mod shutdown;
 mod stalls;
 mod status_advice;
+mod streams;
 mod superseded;
 mod upgrades;
 mod watches;

@@ -23,7 +23,7 @@ use rushkv_types::{Random, compute_slot};
 use support::{Importer, Valkey, assert_identical};
 
 const READY: &str = "ready for the cut-over";
-const FILLED_KEY_COUNT: usize = 5000;
+const FILLED_KEY_COUNT: usize = 5001;
 
 /// Writes small keys and large collections of every type, half of them with an expiry time.
 const FILL_SCRIPT: &str = "EVAL \"for i = 1, 1000 do \
@@ -33,7 +33,9 @@ const FILL_SCRIPT: &str = "EVAL \"for i = 1, 1000 do \
     for _, name in ipairs({'string', 'hash', 'set', 'zset', 'list'}) do \
     if i % 2 == 0 then redis.call('EXPIRE', name .. ':' .. i, 100000 + i) end end end \
     for i = 1, 20000 do redis.call('HSET', 'hash:2', i, i) redis.call('SADD', 'set:2', 'm' .. i) \
-    redis.call('ZADD', 'zset:2', i % 7, i) redis.call('LPUSH', 'list:2', i) end\" 0";
+    redis.call('ZADD', 'zset:2', i % 7, i) redis.call('LPUSH', 'list:2', i) end \
+    for i = 1, 1000 do redis.call('XADD', 'stream', '*', 'a', i) end redis.call('XGROUP', 'CREATE', 'stream', 'g', 0) \
+    redis.call('XREADGROUP', 'GROUP', 'g', 'c', 'COUNT', 300, 'STREAMS', 'stream', '>')\" 0";
 
 /// `#` and `%` stand for two small random numbers.
 const WRITES: &[&str] = &[
@@ -57,6 +59,9 @@ const WRITES: &[&str] = &[
     "SETBIT {b#}:bits % 1\nCOPY {b#}:bits {b#}:copy REPLACE\nAPPEND {b#}:copy x",
     "SET {r#}:old % EX 100000\nRENAME {r#}:old {r#}:new\nRENAME {r#}:new renamed:%",
     "PFADD visitors:# %",
+    "XADD stream MAXLEN ~ 900 * a %",
+    "XREADGROUP GROUP g c# COUNT 2 STREAMS stream >",
+    "XAUTOCLAIM stream g c% 0 - COUNT 2",
     "SORT set:3# ALPHA STORE sorted:%",
     "EVAL \"redis.call('INCR', KEYS[1]) redis.call('RPUSH', KEYS[2], 'x')\" 2 string:# list:%",
     "MULTI\nHSET session:# a %\nPEXPIRE session:# 1\nHSET session:# b %\nEXPIRE session:# 100000\nEXEC",
@@ -81,13 +86,11 @@ fn imports_a_file_only_if_it_is_intact_and_supported() {
     let (cluster, source) = (TestCluster::start(3), Valkey::start(""));
     source.run_script(FILL_SCRIPT);
     source.run_script(
-        "XADD events * a 1\nXGROUP CREATE events group 0\nXREADGROUP GROUP group reader STREAMS events >
-         SETRANGE large 8388608 x\nFUNCTION LOAD \"#!lua name=tools\\nredis.register_function('f', function() end)\"
+        "SETRANGE large 8388608 x\nFUNCTION LOAD \"#!lua name=tools\\nredis.register_function('f', function() end)\"
          SELECT 2\nSET other value",
     );
     let path = source.save_file();
     let unsupported = [
-        "stream: 1 (\"events\")",
         "value of over 8388608 bytes: 1 (\"large\")",
         "function library: 1 (\"#!lua name=tools\")",
         "key in database 2 (see --database): 1 (\"other\")",
@@ -110,11 +113,11 @@ fn imports_a_file_only_if_it_is_intact_and_supported() {
         .assert_exit(0, &["1 keys"]);
 
     // This also shows that the cluster is still empty.
-    let expected_texts = [&unsupported[..], &["imported and verified 5000 keys"]].concat();
+    let expected_texts = [&unsupported[..], &["imported and verified 5001 keys"]].concat();
     Importer::start(&cluster, &[path, "--skip-unsupported"]).assert_exit(0, &expected_texts);
     source.run_script("DEL events large");
     assert_identical(&cluster, std::slice::from_ref(&source), FILLED_KEY_COUNT);
-    Importer::start(&cluster, &[path, "--skip-unsupported"]).assert_exit(1, &["not empty: it has 5000 keys"]);
+    Importer::start(&cluster, &[path, "--skip-unsupported"]).assert_exit(1, &["not empty: it has 5001 keys"]);
 
     // Each list is written twice, which only the verification can notice.
     Proxy::start(&cluster, &[]).connect().assert_replies(&[("FLUSHALL", "OK")]);
@@ -238,10 +241,13 @@ fn cut_over_fails_on_differences_and_on_unsupported_data() {
     proxy.connect().assert_replies(&[("GET changed", "2")]);
 
     let importer = start_import();
-    source.run_script("XADD events * a 1\nSELECT 1\nSET other 1");
-    importer.wait_for_output("\"events\" is an unsupported stream");
+    source.run_script("SETRANGE large 8388608 x\nSELECT 1\nSET other 1");
+    importer.wait_for_output("\"large\" is an unsupported value");
     importer.send_signal(SIGINT);
-    importer.assert_exit(1, &["stream: 1 (\"events\")", "key in database 1 (see --database): 1"]);
+    importer.assert_exit(
+        1,
+        &["value of over 8388608 bytes: 1 (\"large\")", "key in database 1 (see --database): 1"],
+    );
 
     source.run_script("FLUSHALL");
     let importer = start_import();

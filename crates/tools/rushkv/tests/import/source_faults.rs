@@ -161,21 +161,6 @@ fn does_not_read_a_key_that_exceeds_the_free_memory() {
 }
 
 #[test]
-fn skips_a_stream_that_exceeds_the_free_memory() {
-    let script =
-        "EVAL \"for i = 1, 80 do redis.call('XADD', 'events', '*', 'a', string.rep('x', 100000)) end\" 0";
-    let (cluster, source) =
-        (TestCluster::start(3), start_limited_source(&format!("SET small 1\n{script}"), 4 << 20));
-    let importer = Importer::start(&cluster, &["--source", &source.get_address(), "--skip-unsupported"]);
-    importer.wait_for_output(READY);
-    importer.send_signal(SIGINT);
-    importer.assert_exit(0, &["stream: 1 (\"events\")", "a source of 2 keys"]);
-    assert_eq!(read_statistic(&source, "evicted_keys"), 0);
-    source.run_script("DEL events");
-    assert_identical(&cluster, &[source], 1);
-}
-
-#[test]
 fn replica_at_the_address_of_another_primary_counts_as_unreachable() {
     for (options, expected_code) in [(&[][..], 1), (&["--ignore-unreachable-replicas"], 0)] {
         let (cluster, source, unrelated_server) =

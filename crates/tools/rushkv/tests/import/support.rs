@@ -175,6 +175,9 @@ fn read_keyspace(mut client: PlainClient) -> BTreeMap<String, String> {
             "set" => format!("SMEMBERS {key}"),
             "zset" => format!("ZRANGE {key} 0 -1 WITHSCORES"),
             "list" => format!("LRANGE {key} 0 -1"),
+            "stream" => format!(
+                "EVAL \"return {{redis.call('XRANGE', KEYS[1], '-', '+'), redis.call('XPENDING', KEYS[1], 'g')}}\" 1 {key}"
+            ),
             _ => format!("GET {key}"),
         });
         for (index, mut value) in values.into_iter().enumerate() {

@@ -13,7 +13,7 @@ use crate::common::{
 use crate::mock_server::start_mock_cluster;
 use crate::support::Proxy;
 
-fn create_settings() -> ClusterSettings {
+pub fn create_settings() -> ClusterSettings {
     ClusterSettings { server_count: 4, partition_count: 1, ..ClusterSettings::default() }
 }
 
@@ -21,12 +21,12 @@ fn start_cluster() -> TestCluster {
     TestCluster::start_without_failover(create_settings())
 }
 
-fn find_primary(cluster: &TestCluster) -> String {
+pub fn find_primary(cluster: &TestCluster) -> String {
     cluster.fetch_status().unwrap().partitions[0].primary.clone()
 }
 
 /// Sends `command` on a new connection, and waits until the primary has `parked_count` parked requests.
-fn block_client(cluster: &TestCluster, proxy: &Proxy, command: &str, parked_count: usize) -> PlainClient {
+pub fn block_client(cluster: &TestCluster, proxy: &Proxy, command: &str, parked_count: usize) -> PlainClient {
     let mut client = proxy.connect();
     write!(client.stream, "{command}\r\n").unwrap();
     wait_until(TIMEOUT, || {

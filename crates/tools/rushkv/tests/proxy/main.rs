@@ -16,6 +16,7 @@ mod resources;
 mod restricted_scans;
 mod scans;
 mod shutdown;
+mod streams;
 mod support;
 mod topology;
 

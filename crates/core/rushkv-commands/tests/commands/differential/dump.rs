@@ -9,7 +9,8 @@ use super::{Comparison, Valkey, decode_reply};
 use crate::generator::generate_command;
 use crate::partition::{Partition, format_reply, split_words};
 
-const READS: [&str; 7] = [
+const READS: [&str; 8] = [
+    "XINFO STREAM copy FULL COUNT 0",
     "TYPE copy",
     "PEXPIRETIME copy",
     "GET copy",
@@ -61,11 +62,13 @@ impl Comparison<'_> {
         let many: Vec<_> = (0..3000).map(|index| format!("member-{index}")).collect();
         let mut payloads = Vec::new();
         for members in [&integers[..20], &integers[..60], &integers, &mixed, &long[..7], &long[7..], &many] {
-            for name in ["SET", "RPUSH", "SADD", "HSET", "ZADD"] {
+            for name in ["SET", "RPUSH", "SADD", "HSET", "ZADD", "XADD"] {
                 self.assert_same_reply(&[b"DEL", b"key"]);
                 for (index, member) in members.iter().enumerate() {
                     let operand = ["-inf", "1.5e-7", "3", "inf"][index % 4];
-                    let operands = matches!(name, "HSET" | "ZADD").then_some(operand).into_iter();
+                    let id = format!("{}-*", 1 + index * index);
+                    let operands = matches!(name, "HSET" | "ZADD" | "XADD").then_some(operand);
+                    let operands = (name == "XADD").then_some(id.as_str()).into_iter().chain(operands);
                     let words = [name, "key"].into_iter().chain(operands).chain([member.as_str()]);
                     let mut arguments: Vec<_> = words.map(str::as_bytes).collect();
                     if name == "HSET" && member.len() < 100 {
@@ -116,7 +119,7 @@ fn restores_the_payloads_of_valkey_and_the_reverse() {
         comparison.exchange_all_encodings().iter().map(|payload| payload[0]).collect();
     type_numbers.sort_unstable();
     type_numbers.dedup();
-    assert_eq!(type_numbers, [0, 2, 4, 5, 11, 16, 17, 18, 20]);
+    assert_eq!(type_numbers, [0, 2, 4, 5, 11, 16, 17, 18, 20, 21]);
     for payload in [&b""[..], b"short", b"\0\x01a\x0b\0checksum", &seal_payload(b"\x02\x02\x01a\x01a")] {
         comparison.assert_same_reply(&[b"RESTORE", b"other", b"0", payload]);
     }
@@ -171,7 +174,7 @@ fn restore_limits_expansion_and_names_unsupported_types() {
         restore_body(&compress_string(2_000_000)),
         "-ERR the decoded value exceeds the limit of 134217728 bytes"
     );
-    assert_eq!(restore_body(&[15, 0, 0, 0, 0, 0]), "-ERR the type 'stream' is not supported");
+    assert_eq!(restore_body(&[7, 0, 0]), "-ERR the type 'module value' is not supported");
     assert_eq!(restore_body(&[1, 0]), "-ERR Bad data format");
     assert_eq!(restore_body(&[&[5, 1, 0][..], &f64::NAN.to_le_bytes()].concat()), "-ERR Bad data format");
 }

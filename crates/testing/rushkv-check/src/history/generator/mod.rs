@@ -8,6 +8,7 @@
 //! write hides. A small share of requests returns to retired hash keys, whose data has left the cache.
 
 mod sequences;
+mod streams;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -41,6 +42,8 @@ pub struct GeneratorSettings {
     pub has_extensions: bool,
     /// Whether transactions may watch a key. The clients must then send [`Request::get_watch`].
     pub has_watches: bool,
+    /// Whether a third of the commands are for a stream, which is a further key. That needs feature version 1.
+    pub has_streams: bool,
     /// One value in 32 has up to this many bytes. Zero keeps all values short.
     pub max_value_bytes: u64,
 }
@@ -55,6 +58,7 @@ impl Default for GeneratorSettings {
             max_ttl: Duration::from_secs(2),
             has_extensions: true,
             has_watches: false,
+            has_streams: false,
             max_value_bytes: 0,
         }
     }
@@ -191,6 +195,9 @@ impl RequestGenerator {
     }
 
     fn generate_command(&mut self) -> String {
+        if self.settings.has_streams && self.random.draw_chance(1, 3) {
+            return self.generate_stream_command();
+        }
         match self.random.draw_below(119) {
             115.. => self.generate_payload_command(),
             100..115 => self.generate_list_command(),
@@ -433,7 +440,9 @@ impl RequestGenerator {
 pub fn build_audit_requests(history: &History) -> Vec<Request> {
     let mut keys_by_hash_key: BTreeMap<&[u8], BTreeSet<&str>> = BTreeMap::new();
     let commands = history.operations.iter().flat_map(|operation| operation.request.get_commands());
+    let mut has_streams = false;
     for command in commands.map(|text| Command::parse_text(text)).filter(Command::is_write) {
+        has_streams |= command.words.contains(&"XADD");
         for key in command.list_keys() {
             keys_by_hash_key.entry(get_hash_key(key.as_bytes())).or_default().insert(key);
         }
@@ -445,6 +454,12 @@ pub fn build_audit_requests(history: &History) -> Vec<Request> {
             .map(|name| format!("{name} {key}"))
             .into_iter()
             .chain([range_read, format!("LRANGE {key} 0 -1")])
+            .chain(
+                has_streams
+                    .then(|| [format!("XRANGE {key} - +"), format!("XPENDING {key} g")])
+                    .into_iter()
+                    .flatten(),
+            )
     };
     let build_transaction =
         |keys: BTreeSet<_>| Request::Transaction(keys.into_iter().flat_map(build_reads).collect());

@@ -6,6 +6,7 @@
 
 mod lists;
 mod pops;
+pub(super) mod streams;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::fmt;
@@ -13,7 +14,7 @@ use std::rc::Rc;
 
 use rushkv_types::Version;
 
-use super::command::split_script_calls;
+use super::command::{list_keys, split_script_calls};
 use super::payload::{format_payload, parse_payload};
 use super::record::{Reply, Timestamp};
 
@@ -31,6 +32,8 @@ pub(super) enum Expected {
     Ordered(Vec<Vec<Reply>>),
     /// An array of these sorted tuples, flattened, in any order.
     Unordered(Vec<Vec<Reply>>),
+    /// One of these replies.
+    Alternatives(Vec<Reply>),
     Transaction(Vec<Expected>),
 }
 
@@ -39,6 +42,7 @@ impl Expected {
         match (self, reply) {
             (Self::Exact(expected), _) => expected == reply,
             (Self::Range(low, high), Reply::Integer(number)) => (low..=high).contains(&number),
+            (Self::Alternatives(replies), _) => replies.contains(reply),
             (Self::Error(code), _) => reply.get_error_code() == Some(code),
             (Self::Ordered(tuples), Reply::Array(elements)) => {
                 // RESP3 nests each member with its score, and RESP2 does not.
@@ -65,6 +69,7 @@ impl Expected {
     pub fn build_example(&self) -> Reply {
         match self {
             Self::Exact(reply) => reply.clone(),
+            Self::Alternatives(replies) => replies[0].clone(),
             Self::Range(low, _) => Reply::Integer(*low),
             Self::Error(code) => Reply::Error { error: (*code).to_owned() },
             Self::Ordered(tuples) | Self::Unordered(tuples) => Reply::Array(tuples.concat()),
@@ -89,6 +94,7 @@ pub(super) enum Value {
     SortedSet(BTreeMap<String, i64>),
     Set(BTreeSet<String>),
     List(VecDeque<String>),
+    Stream(streams::Stream),
 }
 
 /// An inclusive range of times.
@@ -182,6 +188,7 @@ impl<'a> Executor<'a, '_> {
             "SCANNED" => Ok(self.count_scanned_name(key, arguments.first().copied())),
             // Pages are checked through `SCANNED`, so only a type error remains. `HSCAN` and `ZSCAN` end the same way.
             "SSCAN" => self.read_set(key).and(Err(UNSUPPORTED)),
+            _ if name.starts_with('X') => self.execute_stream_command(list_keys(words)[0], words),
             _ if name.starts_with('H') => self.execute_hash_command(name, key, arguments),
             _ if name.starts_with('Z') => self.execute_sorted_set_command(name, key, arguments),
             _ => self.execute_string_command(name, key, arguments),
@@ -195,7 +202,7 @@ impl<'a> Executor<'a, '_> {
             (Some(Value::Hash(fields)), Some(field)) => fields.contains_key(field),
             (Some(Value::SortedSet(scores)), Some(member)) => scores.contains_key(member),
             (Some(Value::Set(members)), Some(member)) => members.contains(member),
-            (None | Some(Value::String(_) | Value::List(_)), Some(_)) => false,
+            (None | Some(Value::String(_) | Value::List(_) | Value::Stream(_)), Some(_)) => false,
         })
     }
 
@@ -251,6 +258,7 @@ impl<'a> Executor<'a, '_> {
                 Value::SortedSet(_) => "zset",
                 Value::Set(_) => "set",
                 Value::List(_) => "list",
+                Value::Stream(_) => "stream",
             })),
             ("PTTL", [], None) => expect_integer(-1),
             ("PTTL", [], Some(deadline)) => Expected::Range(
@@ -482,7 +490,7 @@ impl<'a> Executor<'a, '_> {
     /// Replaces the value of `key` and keeps its deadline. An empty collection deletes the key.
     fn update_value(&mut self, key: &'a str, value: Value) {
         let is_empty = match &value {
-            Value::String(_) => false,
+            Value::String(_) | Value::Stream(_) => false,
             Value::Hash(fields) => fields.is_empty(),
             Value::SortedSet(scores) => scores.is_empty(),
             Value::Set(members) => members.is_empty(),
