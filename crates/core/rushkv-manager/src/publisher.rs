@@ -26,6 +26,8 @@ const SUBSCRIPTION_TIMEOUT: Duration = Duration::from_secs(1);
 const MIN_SWEEP_INTERVAL: Duration = Duration::from_millis(2);
 const SWEEP_INTERVAL_PER_SUBSCRIBER: Duration = Duration::from_micros(25);
 const MAX_SWEEP_INTERVAL: Duration = Duration::from_millis(200);
+/// The least interval once the direct bytes are used up. Each sweep wakes every server.
+const BURST_SWEEP_INTERVAL: Duration = Duration::from_millis(25);
 const MAX_FRAMES_PER_TURN: usize = 64;
 /// The assumed speed of the leader's link, 64 MB/s. Large maps are sent no faster, so they do not queue in
 /// front of heartbeat replies and Raft messages, and are not mistaken for lost and sent again.
@@ -34,11 +36,10 @@ const MAX_LINK_BACKLOG: Duration = Duration::from_millis(16);
 /// The pause after a turn that reached its bound.
 const TURN_PAUSE: Duration = Duration::from_micros(500);
 
-/// The bytes per period that involved stores receive directly although relays exist. They suffice for several failed servers.
+/// The bytes per period that stores receive directly although relays exist. They suffice for several failed servers, and bound
+/// the repetitions for servers that are merely slow.
 const DIRECT_BYTES_PER_PERIOD: usize = 256 << 10;
 const DIRECT_PERIOD: Duration = Duration::from_secs(1);
-/// A relay that has missed a server is avoided for this long.
-const RELAY_EXCLUSION_PERIOD: Duration = Duration::from_secs(5);
 
 /// A delta is sent again when the server still lacks it after this time per hop, plus the time for its bytes.
 const RESEND_TIMEOUT: Duration = Duration::from_millis(20);
@@ -53,6 +54,7 @@ const MAX_REPEATED_REVISION_COUNT: u64 = 64;
 
 /// A store that has lost this many deltas in a row may receive nothing. The time for a delta's bytes doubles as often.
 const MAX_LOSS_COUNT: u32 = 2;
+const MAX_LATE_COUNT: u32 = 4;
 
 #[derive(Default)]
 struct Subscriber {
@@ -62,15 +64,15 @@ struct Subscriber {
     sent_revision: u64,
     /// The oldest unconfirmed delta's revision, and the time at which it counts as lost.
     outstanding: Option<(u64, Instant)>,
-    /// The relay of an unconfirmed delta.
+    /// The relay of the latest delta.
     relay: Option<StoreId>,
+    /// The recent relayed deltas that have timed out. Each doubles that timeout, because most were only late.
+    late_count: u32,
     /// The direct deltas that have timed out since the server last confirmed one.
     loss_count: u32,
-    /// The next delta replaces a lost one, and is sent directly.
-    needs_resend: bool,
     is_urgent: bool,
-    /// The server is no relay before this time, if another can be.
-    excluded_until: Instant,
+    /// As a relay it has missed a server while it was silent, and it still is.
+    is_doubted: bool,
 }
 
 impl Subscriber {
@@ -84,18 +86,22 @@ impl Subscriber {
             && self.sent_revision - self.confirmed_revision <= MAX_REPEATED_REVISION_COUNT
     }
 
-    fn choose_base(&self, now: Instant) -> u64 {
-        if self.is_repetition_small(now) { self.confirmed_revision } else { self.sent_revision }
+    /// Returns the base of a delta through `relay`. It can overtake those that are on another way, so it repeats them.
+    fn choose_base(&self, relay: Option<StoreId>, now: Instant) -> u64 {
+        match relay != self.relay || relay.is_none() && self.is_repetition_small(now) {
+            true => self.confirmed_revision,
+            false => self.sent_revision,
+        }
     }
 
     /// Records that the delta to `revision` is on its way through `relay`, and needs the time of `byte_count` bytes.
     fn record_delta(&mut self, revision: u64, relay: Option<StoreId>, byte_count: usize, now: Instant) {
         let transfer_time = RESEND_TIMEOUT_PER_KIB * (byte_count >> 10) as u32 * (1 << self.loss_count);
-        let lost_at = now + RESEND_TIMEOUT * (1 + u32::from(relay.is_some())) + transfer_time;
+        let lost_at = now + RESEND_TIMEOUT * relay.map_or(1, |_| 2 << self.late_count) + transfer_time;
         let (expected, earlier_lost_at) = self.outstanding.unwrap_or((revision, lost_at));
         self.outstanding =
             Some((expected, if transfer_time > RESEND_TIMEOUT { lost_at } else { earlier_lost_at }));
-        (self.sent_revision, self.relay, self.needs_resend) = (revision, relay.or(self.relay), false);
+        (self.sent_revision, self.relay) = (revision, relay);
     }
 }
 
@@ -159,32 +165,39 @@ impl Publisher {
         }
         let subscriber = self.subscribers.entry(store).or_default();
         address.clone_into(&mut subscriber.address);
-        subscriber.heard_at = now;
+        (subscriber.heard_at, subscriber.is_doubted) = (now, false);
         subscriber.confirmed_revision = revision;
         subscriber.sent_revision = subscriber.sent_revision.max(revision);
-        let mut failed_relay = None;
+        let (former_revision, mut failed_relay) = (subscriber.sent_revision, None);
         match subscriber.outstanding {
             Some((expected, lost_at)) if revision < expected && now < lost_at => return,
             // Later deltas may be in flight; the next message shows whether they arrived.
             Some((expected, lost_at)) if revision >= expected => {
                 subscriber.loss_count = 0;
-                subscriber.outstanding = (revision < subscriber.sent_revision)
-                    .then(|| (subscriber.sent_revision, lost_at.max(now + 2 * RESEND_TIMEOUT)));
-                subscriber.relay.take_if(|_| revision >= subscriber.sent_revision);
+                subscriber.outstanding = (revision < subscriber.sent_revision).then(|| {
+                    (
+                        subscriber.sent_revision,
+                        lost_at.max(now + RESEND_TIMEOUT * (2 << subscriber.late_count)),
+                    )
+                });
+                if subscriber.outstanding.is_none() {
+                    subscriber.late_count = subscriber.late_count.saturating_sub(1);
+                }
             }
             outstanding => {
-                failed_relay = subscriber.relay.take();
+                failed_relay = subscriber.relay.filter(|_| outstanding.is_some());
+                subscriber.late_count =
+                    MAX_LATE_COUNT.min(subscriber.late_count + u32::from(failed_relay.is_some()));
                 let is_direct_loss = outstanding.is_some() && failed_relay.is_none();
                 subscriber.loss_count = MAX_LOSS_COUNT.min(subscriber.loss_count + u32::from(is_direct_loss));
-                subscriber.needs_resend |= outstanding.is_some();
                 (subscriber.sent_revision, subscriber.outstanding) = (revision, None);
             }
         }
-        if subscriber.needs_resend || subscriber.sent_revision < self.last_sweep.0 {
+        if subscriber.sent_revision < self.last_sweep.0.max(former_revision) {
             self.prioritize_store(store);
         }
         if let Some(relay) = failed_relay.and_then(|relay| self.subscribers.get_mut(&relay)) {
-            relay.excluded_until = now + RELAY_EXCLUSION_PERIOD;
+            relay.is_doubted = relay.outstanding.is_some() && now - relay.heard_at >= 2 * RESEND_TIMEOUT;
         }
     }
 
@@ -249,7 +262,9 @@ impl Publisher {
         let (revision, time) = self.last_sweep;
         match self.needs_prompt_sweep {
             true => {
-                time + MIN_SWEEP_INTERVAL.max(SWEEP_INTERVAL_PER_SUBSCRIBER * self.subscribers.len() as u32)
+                let is_burst = self.direct_budget.0 == 0 && self.has_relays(state);
+                let min_interval = if is_burst { BURST_SWEEP_INTERVAL } else { MIN_SWEEP_INTERVAL };
+                time + min_interval.max(SWEEP_INTERVAL_PER_SUBSCRIBER * self.subscribers.len() as u32)
             }
             false if revision < state.map.revision => time + MAX_SWEEP_INTERVAL,
             false => Instant::NEVER,
@@ -261,9 +276,11 @@ impl Publisher {
             && state.get_feature_version() >= FeatureVersion::V1
     }
 
-    /// Divides the subscribers into groups. Silent ones count too, so that a failure does not change the relays' connections.
+    /// Divides the stores into groups. Silent ones count too, so that a failure or a start does not change the relays' connections.
     fn list_groups(&self, state: &ClusterState) -> VecDeque<Vec<StoreId>> {
-        let stores: Vec<_> = self.subscribers.keys().copied().collect();
+        let other_stores =
+            self.subscribers.keys().copied().filter(|&store| state.map.get_current_member(store).is_none());
+        let stores: Vec<_> = state.map.iter_current_stores().chain(other_stores).collect();
         let group_size = if self.has_relays(state) { stores.len().isqrt() + 1 } else { 1 };
         stores.chunks(group_size).map(<[_]>::to_vec).collect()
     }
@@ -274,11 +291,10 @@ impl Publisher {
             let subscriber = self.subscribers.get(store)?;
             let (silence, base) = (now - subscriber.heard_at, subscriber.sent_revision);
             let needs_records = base < self.map.revision && !self.changes.has_patches_from(base);
-            let is_unreliable =
-                silence >= HEARTBEAT_WINDOW || subscriber.needs_resend || subscriber.loss_count > 0;
+            let is_unreliable = silence >= HEARTBEAT_WINDOW || subscriber.loss_count >= MAX_LOSS_COUNT;
             (silence < SUBSCRIPTION_TIMEOUT).then_some((
                 is_unreliable,
-                now < subscriber.excluded_until,
+                subscriber.is_doubted,
                 needs_records,
                 *store,
             ))
@@ -312,9 +328,8 @@ impl Publisher {
         if !subscriber.is_lagging(state.map.revision, now) {
             return 0;
         }
-        // A direct delta would arrive before the relayed one that it continues.
-        let would_overtake = subscriber.relay.is_some() && !subscriber.is_repetition_small(now);
-        if has_relays && !subscriber.needs_resend && (self.direct_budget.0 == 0 || would_overtake) {
+        let would_repeat_much = subscriber.relay.is_some() && !subscriber.is_repetition_small(now);
+        if has_relays && (self.direct_budget.0 == 0 || would_repeat_much) {
             self.needs_prompt_sweep = true;
             return 0;
         }
@@ -333,7 +348,7 @@ impl Publisher {
     ) -> usize {
         self.publish_changes(state);
         let subscriber = self.subscribers.get_mut(&store).expect("the caller has found the subscriber");
-        let frame = self.cached_frames.entry(subscriber.choose_base(now)).or_insert_with_key(|&base| {
+        let frame = self.cached_frames.entry(subscriber.choose_base(None, now)).or_insert_with_key(|&base| {
             encode_server_frame(
                 state,
                 own_address,
@@ -365,21 +380,23 @@ impl Publisher {
             _ => self.publish_changes(state),
         }
         let relay = self.choose_relay(&group, now).expect("a lagging store is not silent");
-        let mut delta =
-            self.changes.build_delta(&self.map, self.subscribers[&relay].choose_base(now).min(revision));
+        let mut delta = self
+            .changes
+            .build_delta(&self.map, self.subscribers[&relay].choose_base(None, now).min(revision));
         let mut recipients = Recipients::default();
         let mut queued_bytes = 0;
         for store in lagging_stores.into_iter().filter(|&store| store != relay) {
             let subscriber = self.subscribers.get_mut(&store).expect("a lagging store has subscribed");
-            recipients.0.push((subscriber.address.clone(), subscriber.sent_revision));
-            queued_bytes += self.changes.estimate_delta_bytes(&self.map, subscriber.sent_revision);
+            let base = subscriber.choose_base(Some(relay), now);
+            recipients.0.push((subscriber.address.clone(), base));
+            queued_bytes += self.changes.estimate_delta_bytes(&self.map, base);
             subscriber.record_delta(revision, Some(relay), queued_bytes / RELAY_SPEEDUP, now);
         }
         delta.extensions.set(&recipients);
         let frame = encode_server_frame(state, own_address, ManagerReply::Map(delta));
         let subscriber = self.subscribers.get_mut(&relay).expect("a relay has subscribed");
         host.send_frame(&subscriber.address, FrameLane::Control, &frame);
-        if subscriber.sent_revision < revision {
+        if subscriber.confirmed_revision < revision {
             subscriber.record_delta(revision, None, frame.len(), now);
         }
         frame.len()
