@@ -141,6 +141,19 @@ groups:
         annotations:
           summary: "{{ $value }} copies make no progress"
           runbook: docs/alerts.md#rushkvcopiesstalled
+      - alert: RushKVArchiveBehind
+        expr: rushkv_archive_lag_seconds > 60
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} has writes of {{ $value }} s that the archive cannot restore"
+          runbook: docs/alerts.md#rushkvarchivebehind
+      - alert: RushKVArchiveGap
+        expr: increase(rushkv_archive_gaps_total[1h]) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} has left a gap in the archive"
+          runbook: docs/alerts.md#rushkvarchivegap
       - alert: RushKVCredentialsReloadFailed
         expr: rushkv_credentials_reload_failed == 1
         labels: { severity: warning }

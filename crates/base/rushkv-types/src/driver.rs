@@ -63,6 +63,8 @@ pub enum JobLane {
     UrgentCopy,
     /// Long requests of clients, such as scripts, in any order. Those of many partitions could otherwise occupy all workers of [`Self::Read`].
     Script,
+    /// Requests to the store of the continuous backup, in any order. They can block for many seconds.
+    Archive,
 }
 
 /// Selects the connection that carries a frame, so that copies never delay replication.

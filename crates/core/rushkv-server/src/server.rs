@@ -30,7 +30,8 @@ use crate::frontend::clients::Clients;
 use crate::frontend::departures::Departures;
 use crate::frontend::local::CommandResult;
 use crate::frontend::topology::Topology;
-use crate::retention::feed::{FeedCompletion, Feeds};
+use crate::retention::archiver::Archiver;
+use crate::retention::feed::Feeds;
 use crate::{HashMap, ServerCounters, ServerSettings, ServerStatistics, create_hash_map};
 
 /// The resolution of request timeouts. No sweep is scheduled while no request waits.
@@ -94,6 +95,7 @@ pub struct Server {
     pub(crate) verifications: BTreeMap<PartitionId, Vec<Origin>>,
     pub(crate) exports: Exports,
     pub(crate) feeds: Feeds,
+    pub(crate) archiver: Archiver,
     pub(crate) hot_keys: HotKeySampler,
     pub(crate) slow_log: SlowLog,
     pub(crate) monitor: Monitor,
@@ -145,6 +147,7 @@ impl Server {
             verifications: BTreeMap::new(),
             exports: Exports::default(),
             feeds: Feeds::default(),
+            archiver: Archiver::new(settings.archive.clone()),
             hot_keys: HotKeySampler::new(random.fork_stream()),
             forwarded_scans: ForwardedScans::new(random.fork_stream()),
             scan_cursors: ScanCursors::new(random.fork_stream()),
@@ -205,6 +208,9 @@ impl Server {
             primary_count: self.promoted_partitions.len(),
             replica_count: self.replicator.iter_partitions().count(),
             key_count: store.key_count,
+            archive_lag_seconds: self.archiver.compute_lag(self.now).as_secs(),
+            has_archive_store: self.settings.archive.is_some(),
+            archive_gap_count: self.archiver.gap_count,
             map_revision: self.replicator.get_map().revision,
         }
     }
@@ -279,7 +285,7 @@ impl Server {
     }
 
     /// Processes everything that the replicator and the store report. Returns whether there was anything.
-    fn process_notifications(&mut self, host: &mut dyn Host) -> bool {
+    pub(crate) fn process_notifications(&mut self, host: &mut dyn Host) -> bool {
         let mut has_processed = false;
         let mut prefetched_count = 0;
         loop {
@@ -315,7 +321,7 @@ impl Server {
                     self.first_promoted_at = self.now;
                 }
                 self.promoted_partitions.insert(partition);
-                self.feeds.announce_role(partition, Some(self.get_primary_epoch(partition)));
+                self.announce_role(partition, true);
                 self.lost_watches.handle_promotion(partition, self.now);
                 self.monitor.reconfigurations.record_promotion(partition, self.now);
                 self.waiting.wake_partition(partition);
@@ -348,7 +354,7 @@ impl Server {
             Notification::MapChanged(change) => {
                 let partitions = &change.partitions;
                 self.monitor.reconfigurations.record_map(&self.replicator, partitions, self.now);
-                self.update_consumers(host, change.has_store_changes);
+                self.update_log_readers(host, change.has_store_changes);
                 partitions.iter().for_each(|&partition| self.waiting.wake_partition(partition));
                 self.publish_routes(&change);
                 if !partitions.is_empty() {
@@ -369,7 +375,7 @@ impl Server {
         self.forwarding.demotion_count += 1;
         self.store.demote_partition(partition);
         self.promoted_partitions.remove(&partition);
-        self.feeds.announce_role(partition, None);
+        self.announce_role(partition, false);
         self.lost_watches.handle_demotion(partition);
         self.orphan_uncommitted_replies(host, partition);
         self.waiting.wake_whole_queue(Wait::LongQueue(partition));
@@ -407,14 +413,9 @@ impl Server {
     fn handle_job(&mut self, host: &mut dyn Host, output: JobOutput) {
         let foreign_output = self.replicator.handle_job(host, output);
         let foreign_output = foreign_output.and_then(|output| self.store.handle_job(host, output));
-        match foreign_output.map(|output| output.downcast::<FeedCompletion>()) {
-            Some(Ok(completion)) => self.handle_feed_completion(*completion),
-            Some(Err(output)) => {
-                let completion =
-                    output.downcast::<ExportCompletion>().expect("every job output has an owner");
-                self.handle_export_completion(host, *completion);
-            }
-            None => {}
+        if let Some(output) = foreign_output.and_then(|output| self.handle_reader_job(host, output)) {
+            let completion = output.downcast::<ExportCompletion>().expect("every job output has an owner");
+            self.handle_export_completion(host, *completion);
         }
     }
 
@@ -589,7 +590,7 @@ impl Node for Server {
         // Prepares leave before client replies, because a write waits for the slowest of its backups.
         let replication_deadline = self.replicator.flush_output(host);
         let has_late_notifications = self.process_notifications(host);
-        let feed_deadline = self.advance_feeds(host);
+        let reader_deadline = self.advance_log_readers(host);
         self.start_long_requests();
         let departure_deadline = self.announce_departures();
         let watch_deadline = self.update_lost_watches(host);
@@ -620,7 +621,7 @@ impl Node for Server {
             .min(store_deadline)
             .min(phase_deadline)
             .min(export_deadline)
-            .min(feed_deadline)
+            .min(reader_deadline)
             .min(watch_deadline)
             .min(forwarding_deadline)
             .min(self.get_throttle_deadline())

@@ -1,7 +1,9 @@
 //! Timeouts and memory limits of a server.
 
 use std::num::NonZero;
+use std::sync::Arc;
 
+use rushkv_archive::ObjectStore;
 use rushkv_replication::ReplicationSettings;
 use rushkv_resp::limits::MAX_REQUEST_BYTES;
 use rushkv_store::StoreSettings;
@@ -27,6 +29,8 @@ pub struct ServerSettings {
     pub store: StoreSettings,
     /// The users. If there are none, every connection has the admin role without authentication.
     pub users: Vec<User>,
+    /// Receives the continuous backup while the cluster has one.
+    pub archive: Option<Arc<dyn ObjectStore>>,
     /// The process id that INFO reports.
     pub process_id: u32,
     /// If present, every server also listens this far above its client port, and CLUSTER SLOTS lists backups there.
@@ -70,6 +74,7 @@ impl ServerSettings {
             replication,
             store: StoreSettings::default(),
             users: Vec::new(),
+            archive: None,
             process_id: 0,
             replica_port_offset: None,
             max_connections: 32_768,

@@ -22,6 +22,18 @@ pub struct WriteReader {
 }
 
 impl WriteReader {
+    /// Like [`Self::push_entry`], and returns whether to continue: not once a write has ended beyond `max_bytes`.
+    pub fn push_bounded(
+        &mut self,
+        entry: EntryId,
+        bytes: &[u8],
+        max_bytes: usize,
+        is_selected: impl Fn(&[u8]) -> bool,
+    ) -> StorageResult<bool> {
+        self.push_entry(entry, bytes, is_selected)?;
+        Ok(self.byte_count < max_bytes || self.last_entry != Some(entry))
+    }
+
     /// Takes the next entry. `is_selected` receives the names of user keys.
     pub fn push_entry(
         &mut self,

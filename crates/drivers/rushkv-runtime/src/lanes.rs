@@ -37,7 +37,7 @@ const fn create_settings(
     WorkerSettings { thread_name, max_threads, nice_increment }
 }
 
-const LANE_SETTINGS: [(JobLane, WorkerSettings); 6] = [
+const LANE_SETTINGS: [(JobLane, WorkerSettings); 7] = [
     (JobLane::Log, create_settings("log", 1, 0)),
     (JobLane::EngineWrite, create_settings("engine-write", 1, 5)),
     // A load blocks for one or two reads. Eight threads could not keep up with 10,000 per second on a busy device,
@@ -46,6 +46,7 @@ const LANE_SETTINGS: [(JobLane, WorkerSettings); 6] = [
     (JobLane::Bulk, create_settings("bulk", 3, 10)),
     (JobLane::UrgentCopy, create_settings("urgent-copy", 3, 0)),
     (JobLane::Script, create_settings("script", 16, 5)),
+    (JobLane::Archive, create_settings("archive", 14, 10)),
 ];
 
 /// The node bounds the number of jobs that it has outstanding.

@@ -1,6 +1,7 @@
 //! The product's nodes, and what the simulator knows about their disks.
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use rushkv_log::LogSettings;
 use rushkv_manager::{Manager, ManagerSettings};
@@ -11,6 +12,7 @@ use rushkv_types::storage::{Storage, StorageResult};
 use rushkv_types::survey::LOST_HISTORY_INCREMENT;
 use rushkv_types::{Address, ClusterMap, Duration, FeatureVersion, Member, PartitionId, StoreId, StoreInfo};
 
+use crate::archive::SimulatedStore;
 use crate::driver::{Endpoint, Padding, World};
 use crate::plan::{Plan, Topology, Tuning};
 
@@ -35,6 +37,8 @@ pub struct DiskLineage {
 
 /// The nodes, indexed by endpoint. Managers come first.
 pub struct Cluster {
+    /// Receives the continuous backup.
+    pub archive_store: Arc<SimulatedStore>,
     /// The running nodes.
     pub nodes: Vec<Option<ClusterNode>>,
     /// The lineage of each server's disk.
@@ -57,6 +61,7 @@ impl Cluster {
     pub fn new(plan: &Plan) -> Self {
         let machine_count = plan.topology.manager_count + plan.topology.server_count;
         Self {
+            archive_store: Arc::new(SimulatedStore::new(plan.seed)),
             nodes: (0..machine_count).map(|_| None).collect(),
             lineages: vec![DiskLineage::default(); machine_count],
             map: ClusterMap::default(),
@@ -210,6 +215,7 @@ impl Cluster {
             zone: format!("zone-{}", self.find_zone(machine)),
         };
         let mut settings = self.build_server_settings(info, managers);
+        settings.archive = Some(self.archive_store.clone());
         settings.replication.max_feature_version = self.releases[machine];
         if has_marker(storage.disk, DAMAGED_MARKER)? {
             return Ok(ClusterNode::Quarantine(Quarantine::open(&settings.replication, storage.disk, seed)?));

@@ -14,6 +14,7 @@
 //! [`driver`] models the hardware and knows no protocol. Only the `runner` module, which implements the
 //! command line, and `turn_pool`, which runs turns on other threads, touch the real operating system.
 
+mod archive;
 pub mod clients;
 pub mod cluster;
 mod data_loss;

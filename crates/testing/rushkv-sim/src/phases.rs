@@ -70,6 +70,10 @@ impl Simulation {
         if let Some(max_bytes) = plan.retained_log_bytes {
             self.start_feed(max_bytes, Some(plan.seed))?;
         }
+        if let Some(archive) = plan.archive {
+            self.enable_archive(archive.policy)?;
+            self.cluster.archive_store.set_failure_percent(archive.failure_percent);
+        }
         let end_time = self.world.now + plan.fault_phase_ms * MILLISECOND;
         self.clients.set_load_enabled(&mut self.world, true);
         self.injector.begin_fault_phase(&mut self.world, end_time);
@@ -114,6 +118,9 @@ impl Simulation {
         self.wait_for_host_spread(&plan.topology)?;
         self.check_retention()?;
         self.finish_feed()?;
+        if plan.archive.is_some() {
+            self.finish_archive(plan)?;
+        }
         self.wait_for_agreed_time(plan)?;
         self.read_all_keys()?;
         self.check_client_history(plan)

@@ -3,6 +3,7 @@
 //! A seed only generates a [`Plan`]; the run is a function of the plan. A plan stays meaningful when the
 //! generator changes, so it is the unit that is saved, edited, shrunk and kept as a regression test.
 
+use rushkv_types::retention::ArchivePolicy;
 use rushkv_types::{FeatureVersion, PartitionId};
 use serde::{Deserialize, Serialize};
 
@@ -45,6 +46,9 @@ pub struct Plan {
     /// Makes each partition retain this much of its log, and adds a consumer of the change feed.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub retained_log_bytes: Option<u64>,
+    /// Turns the continuous backup on.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub archive: Option<ArchivePlan>,
     /// Before the fault phase, stops all members of this partition and recovers it with data loss.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub lost_partition: Option<PartitionId>,
@@ -55,6 +59,15 @@ pub struct Plan {
     pub faults: Vec<Fault>,
     /// Faults that start when the fault phase ends, and last until every recoverable partition serves.
     pub outages: Vec<Outage>,
+}
+
+/// The continuous backup of a run.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ArchivePlan {
+    /// Its settings.
+    pub policy: ArchivePolicy,
+    /// The share of the store's calls that fail until the final checks.
+    pub failure_percent: u64,
 }
 
 /// The nodes that return to earlier disks together.

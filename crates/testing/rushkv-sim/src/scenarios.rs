@@ -222,6 +222,7 @@ impl Scenario {
             checks_only_safety: false,
             has_upgrade: false,
             retained_log_bytes: None,
+            archive: None,
             lost_partition: None,
             rollback: None,
             fault_phase_ms: 0,

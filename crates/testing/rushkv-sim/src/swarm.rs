@@ -97,6 +97,7 @@ pub fn draw_plan(seed: u64) -> Plan {
         has_faults_during_init: seed.is_multiple_of(8),
         has_upgrade: false,
         retained_log_bytes: None,
+        archive: None,
         lost_partition: (seed % 16 == 1).then_some(PartitionId::FIRST),
         // The library client of an even seed checks counters that a rollback of the servers would reset.
         rollback: match seed % 32 {

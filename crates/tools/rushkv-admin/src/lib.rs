@@ -3,6 +3,7 @@
 #[macro_use]
 extern crate rushkv_cli_support;
 
+mod archive;
 mod explain;
 mod latency;
 mod operations;
@@ -120,6 +121,11 @@ enum AdminCommand {
         #[command(subcommand)]
         action: Option<retention::ChangesAction>,
     },
+    /// Controls the continuous backup, or restores keys to an earlier time.
+    Archive {
+        #[command(subcommand)]
+        action: archive::ArchiveAction,
+    },
     /// Writes a backup of the running cluster, consistent per partition, to a new or empty directory.
     Backup(rushkv_backup::BackupOptions),
     /// Lists, exports or discards the replicas that servers keep because their partitions have continued without them.
@@ -149,14 +155,19 @@ enum BalanceAction {
     Wait,
 }
 
-/// Runs `rushkv admin`.
-pub fn run_admin(arguments: AdminArguments) -> anyhow::Result<()> {
+/// Runs `rushkv admin`. A restore from an archive needs `open_engine`.
+pub fn run_admin(arguments: AdminArguments, open_engine: rushkv_backup::OpenEngine) -> anyhow::Result<()> {
     if let AdminCommand::Restore { options, check: true } = &arguments.command {
         return rushkv_backup::check_backup(options, arguments.json);
     }
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-    let client = AdminClient::new(arguments.client.load_config()?);
-    runtime.block_on(run_subcommand(&client, arguments.command, arguments.json))
+    let connect = || Ok(AdminClient::new(arguments.client.load_config()?));
+    match arguments.command {
+        AdminCommand::Archive { action } => {
+            runtime.block_on(archive::run_archive(connect, action, open_engine, arguments.json))
+        }
+        command => runtime.block_on(run_subcommand(&connect()?, command, arguments.json)),
+    }
 }
 
 async fn run_subcommand(client: &AdminClient, command: AdminCommand, is_json: bool) -> anyhow::Result<()> {
@@ -177,6 +188,7 @@ async fn run_subcommand(client: &AdminClient, command: AdminCommand, is_json: bo
             )
             .await;
         }
+        AdminCommand::Archive { .. } => unreachable!("the caller runs it"),
         AdminCommand::Backup(options) => {
             return rushkv_backup::create_backup(client, &options, is_json).await;
         }

@@ -40,7 +40,7 @@ pub async fn create_backup(
 
     let client = client.add_serving_servers(&status);
     let create_source = || Source::new(client.get_config().clone());
-    let min_versions = Workers::new("reading versions", partition_count, options).map_partitions(
+    let min_versions = Workers::new("reading versions", partition_count, &options.limits).map_partitions(
         create_source,
         async |source, partition| {
             let reply = source.execute_on_primary(&["RKV.EXPORT", "VERSION", &partition.to_string()]).await?;
@@ -48,7 +48,7 @@ pub async fn create_backup(
         },
     )?;
     claim_directory(directory)?;
-    let workers = Workers::new("backing up", partition_count, options);
+    let workers = Workers::new("backing up", partition_count, &options.limits);
     let partitions = workers.map_partitions(create_source, async |source, partition| {
         let path = build_partition_path(directory, partition);
         for _ in 0..MAX_ATTEMPT_COUNT {

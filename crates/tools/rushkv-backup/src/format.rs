@@ -122,7 +122,7 @@ pub async fn visit_commands(
 }
 
 /// Returns the slot and the length of the command at the start of `input`, or `None` if it is incomplete.
-fn parse_command(parser: &mut RequestParser, input: &[u8]) -> anyhow::Result<Option<(Slot, usize)>> {
+pub fn parse_command(parser: &mut RequestParser, input: &[u8]) -> anyhow::Result<Option<(Slot, usize)>> {
     match parser.parse_request(input)? {
         ParsedRequest::Incomplete => Ok(None),
         ParsedRequest::Request { length, frame } if input[0] == b'*' => {

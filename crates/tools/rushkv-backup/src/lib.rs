@@ -1,4 +1,4 @@
-//! `admin backup`, `admin restore` and `admin superseded`.
+//! `admin backup`, `admin restore`, `admin superseded`, and the readers of the continuous backup.
 //!
 //! A backup holds commands rather than engine records, so it depends neither on the storage format nor on the
 //! number of partitions. Worker threads process one partition each, with blocking file I/O.
@@ -6,8 +6,10 @@
 #[macro_use]
 extern crate rushkv_cli_support;
 
+mod archive;
 mod create;
 mod format;
+mod point_in_time;
 mod restore;
 mod superseded;
 mod workers;
@@ -15,7 +17,9 @@ mod workers;
 use std::num::NonZeroU8;
 use std::path::{Path, PathBuf};
 
+pub use archive::{ArchiveOptions, ArchiveStatus, PartitionRanges, inspect_archive};
 pub use create::create_backup;
+pub use point_in_time::{OpenEngine, RestoreOptions, RestoreSummary, restore_archive};
 pub use restore::{check_backup, restore_backup};
 use rushkv_cli_support::output::write_output;
 use rushkv_cli_support::size::format_bytes;
@@ -29,6 +33,13 @@ use self::format::Manifest;
 pub struct BackupOptions {
     /// The directory of the backup.
     directory: PathBuf,
+    #[command(flatten)]
+    limits: TransferLimits,
+}
+
+/// How fast a command transfers data.
+#[derive(clap::Args)]
+pub struct TransferLimits {
     /// The number of partitions that are transferred at the same time.
     #[arg(long, value_name = "N", default_value = "16")]
     parallelism: NonZeroU8,

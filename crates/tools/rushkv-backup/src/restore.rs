@@ -19,10 +19,13 @@ use super::{BackupOptions, print_summary};
 /// A transaction is sent when it reaches either size, so that it occupies an event loop only briefly.
 const BATCH_COMMANDS: usize = 128;
 const BATCH_BYTES: usize = 64 << 10;
+/// The same for the restore of one slot, which is atomic up to these sizes.
+const ATOMIC_BATCH_COMMANDS: usize = 10_000;
+const ATOMIC_BATCH_BYTES: usize = 4 << 20;
 /// A long key counts toward the size of a write once per element. A batch counts it once per argument.
 const BATCH_NAME_BYTES: usize = 8 << 20;
 /// Exists in the target cluster from before the first write of a restore until after its last one.
-const LOCK_KEY: &str = "rushkv:restore-in-progress";
+pub(super) const LOCK_KEY: &str = "rushkv:restore-in-progress";
 
 /// Fails unless the backup is complete and undamaged. It needs no cluster.
 pub fn check_backup(options: &BackupOptions, is_json: bool) -> anyhow::Result<()> {
@@ -32,7 +35,7 @@ pub fn check_backup(options: &BackupOptions, is_json: bool) -> anyhow::Result<()
 }
 
 fn check_files(options: &BackupOptions, manifest: &Manifest) -> anyhow::Result<()> {
-    let workers = Workers::new("checking", manifest.partition_count, options).remove_rate_limit();
+    let workers = Workers::new("checking", manifest.partition_count, &options.limits).remove_rate_limit();
     let check_file = async |(): &mut (), partition| {
         let record = &manifest.partitions[partition];
         visit_commands(&options.directory, record, async |_, _| Ok(())).await?;
@@ -64,24 +67,11 @@ pub async fn restore_backup(
     lock_empty_cluster(client).await?;
 
     let (workers, config) =
-        (Workers::new("restoring", manifest.partition_count, options), client.get_config());
+        (Workers::new("restoring", manifest.partition_count, &options.limits), client.get_config());
     let restore_file = async |client: &mut Client, partition| {
-        let mut batch = Batch::default();
+        let mut batch = Batch::new(false);
         visit_commands(&options.directory, &manifest.partitions[partition], async |slot, command| {
-            let arguments = rushkv_resp::split_arguments(command);
-            let name_bytes = arguments[1].len() * arguments.len();
-            if slot != batch.slot
-                || batch.name_bytes + name_bytes > BATCH_NAME_BYTES
-                || batch.command_count >= BATCH_COMMANDS
-                || batch.commands.len() >= BATCH_BYTES
-            {
-                batch.send_commands(client, &workers).await?;
-            }
-            batch.slot = slot;
-            batch.command_count += 1;
-            batch.name_bytes += name_bytes;
-            batch.commands.extend_from_slice(command);
-            Ok(())
+            batch.add_command(client, &workers, slot, command).await
         })
         .await?;
         batch.send_commands(client, &workers).await
@@ -94,7 +84,7 @@ pub async fn restore_backup(
 }
 
 /// Moves the versions of all partitions beyond any that a client can hold from the source cluster.
-async fn advance_versions(client: &AdminClient, partition_count: u32) -> anyhow::Result<()> {
+pub(super) async fn advance_versions(client: &AdminClient, partition_count: u32) -> anyhow::Result<()> {
     let mut partition_keys = BTreeMap::new();
     for key in (0u64..).map(|index| index.to_string()) {
         partition_keys.insert(get_partition(compute_slot(key.as_bytes()), partition_count), key);
@@ -131,7 +121,10 @@ async fn unlock_cluster(client: &AdminClient) -> anyhow::Result<()> {
 }
 
 /// Executes `arguments` exactly once. It uses a new [`Client`], because [`Workers`] blocks this thread between calls.
-async fn execute_command(client: &AdminClient, arguments: &[&str]) -> anyhow::Result<Reply<'static>> {
+pub(super) async fn execute_command(
+    client: &AdminClient,
+    arguments: &[&str],
+) -> anyhow::Result<Reply<'static>> {
     Ok(Client::new(client.get_config().clone()).execute_command(arguments).await?.reply)
 }
 
@@ -146,7 +139,8 @@ async fn require_empty_cluster(client: &AdminClient, lock_key_count: i64) -> any
 
 /// Consecutive commands on one slot.
 #[derive(Default)]
-struct Batch {
+pub(super) struct Batch {
+    is_atomic: bool,
     slot: Slot,
     command_count: usize,
     name_bytes: usize,
@@ -154,9 +148,42 @@ struct Batch {
 }
 
 impl Batch {
+    pub fn new(is_atomic: bool) -> Self {
+        Self { is_atomic, ..Self::default() }
+    }
+
+    /// Appends `command`, after sending the earlier ones if it does not fit.
+    pub async fn add_command(
+        &mut self,
+        client: &Client,
+        workers: &Workers,
+        slot: Slot,
+        command: &[u8],
+    ) -> anyhow::Result<()> {
+        let (max_count, max_bytes) = if self.is_atomic {
+            (ATOMIC_BATCH_COMMANDS, ATOMIC_BATCH_BYTES)
+        } else {
+            (BATCH_COMMANDS, BATCH_BYTES)
+        };
+        let arguments = rushkv_resp::split_arguments(command);
+        let name_bytes = arguments[1].len() * arguments.len();
+        if slot != self.slot
+            || self.name_bytes + name_bytes > BATCH_NAME_BYTES
+            || self.command_count >= max_count
+            || self.commands.len() >= max_bytes
+        {
+            self.send_commands(client, workers).await?;
+        }
+        self.slot = slot;
+        self.command_count += 1;
+        self.name_bytes += name_bytes;
+        self.commands.extend_from_slice(command);
+        Ok(())
+    }
+
     /// Executes the commands exactly once, and empties the batch.
-    async fn send_commands(&mut self, client: &Client, workers: &Workers) -> anyhow::Result<()> {
-        let Self { slot, commands, .. } = std::mem::take(self);
+    pub async fn send_commands(&mut self, client: &Client, workers: &Workers) -> anyhow::Result<()> {
+        let Self { slot, commands, .. } = std::mem::replace(self, Self::new(self.is_atomic));
         if commands.is_empty() {
             return Ok(());
         }

@@ -164,7 +164,8 @@ fn export_replicas(
 ) -> anyhow::Result<()> {
     let started_at_ms = UNIX_EPOCH.elapsed()?.as_millis() as u64;
     // Each replica becomes a backup with one partition.
-    let (workers, config) = (Workers::new("exporting", replicas.len() as u32, options), client.get_config());
+    let (workers, config) =
+        (Workers::new("exporting", replicas.len() as u32, &options.limits), client.get_config());
     let export_replica = async |source: &mut Source, replica: &SupersededStatus| {
         let (directory, partition) = (options.directory.join(&replica.id), PartitionId::FIRST);
         create_empty_directory(&directory)?;

@@ -1,6 +1,6 @@
 //! Runs one step of a backup or restore for every partition, with progress and a shared rate limit.
 
-use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::{Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
@@ -10,13 +10,13 @@ use rushkv_cli_support::size::format_bytes;
 use rushkv_types::PartitionId;
 use tokio::runtime::Builder;
 
-use super::BackupOptions;
+use super::TransferLimits;
 
 /// The threads of one step.
 pub struct Workers {
     /// The present participle that starts each progress line.
     label: &'static str,
-    partition_count: u32,
+    partitions: Vec<PartitionId>,
     thread_count: u8,
     max_rate: Option<u64>,
     has_failed: AtomicBool,
@@ -32,7 +32,15 @@ struct Totals {
 }
 
 impl Workers {
-    pub fn new(label: &'static str, partition_count: u32, options: &BackupOptions) -> Self {
+    pub fn new(label: &'static str, partition_count: u32, limits: &TransferLimits) -> Self {
+        Self::for_partitions(label, PartitionId::iter_all(partition_count).collect(), limits)
+    }
+
+    pub fn for_partitions(
+        label: &'static str,
+        partitions: Vec<PartitionId>,
+        limits: &TransferLimits,
+    ) -> Self {
         let totals = Totals {
             partition_count: 0,
             byte_count: 0,
@@ -41,9 +49,9 @@ impl Workers {
         };
         Self {
             label,
-            partition_count,
-            thread_count: options.parallelism.get(),
-            max_rate: options.max_rate,
+            partitions,
+            thread_count: limits.parallelism.get(),
+            max_rate: limits.max_rate,
             has_failed: AtomicBool::new(false),
             totals: Mutex::new(totals),
         }
@@ -61,15 +69,16 @@ impl Workers {
         create_state: impl Fn() -> State + Sync,
         process: impl AsyncFn(&mut State, PartitionId) -> anyhow::Result<T> + Sync,
     ) -> anyhow::Result<Vec<T>> {
-        let next_partition = AtomicU32::new(0);
+        let next_index = AtomicUsize::new(0);
         let run_thread = || -> anyhow::Result<Vec<(PartitionId, T)>> {
             Builder::new_current_thread().enable_all().build()?.block_on(async {
                 let (mut state, mut results) = (create_state(), Vec::new());
                 loop {
-                    let partition = PartitionId(next_partition.fetch_add(1, Ordering::Relaxed));
-                    if partition.0 >= self.partition_count || self.has_failed.load(Ordering::Relaxed) {
+                    let partition = self.partitions.get(next_index.fetch_add(1, Ordering::Relaxed));
+                    let Some(&partition) = partition.filter(|_| !self.has_failed.load(Ordering::Relaxed))
+                    else {
                         return Ok(results);
-                    }
+                    };
                     match process(&mut state, partition).await {
                         Ok(result) => results.push((partition, result)),
                         Err(_) if self.has_failed.swap(true, Ordering::Relaxed) => return Ok(results),
@@ -111,7 +120,8 @@ impl Workers {
         totals.partition_count += partition_count;
         totals.byte_count += byte_count;
         let (finished_count, size) = (totals.partition_count, format_bytes(totals.byte_count));
-        let line = format!("{}: {finished_count} of {} partitions, {size}", self.label, self.partition_count);
+        let line =
+            format!("{}: {finished_count} of {} partitions, {size}", self.label, self.partitions.len());
         totals.progress.report_line(line);
     }
 

@@ -4,14 +4,14 @@
 //! nor repeats a partition. None of them is a snapshot: each partition is visited at its own moment.
 
 use std::collections::VecDeque;
-use std::ops::ControlFlow;
+use std::ops::{ControlFlow, Range};
 
 use rushkv_client::{Client, Request};
 use rushkv_commands::{RANDOM_KEY_PAGE_SIZE, RandomKeySearch};
 use rushkv_resp::limits::check_limit;
 use rushkv_resp::{Reply, ReplyWriter, encode_request};
 use rushkv_session::KeyspaceCommand;
-use rushkv_types::{PartitionId, SLOT_COUNT, Slot, Version, get_partition, get_slot_range};
+use rushkv_types::{PartitionId, SLOT_COUNT, Slot, Version, compute_slot, get_partition, get_slot_range};
 
 use super::{CommandResult, UNEXPECTED_REPLY, fetch_reply};
 
@@ -90,7 +90,24 @@ impl<'a> Keyspace<'a> {
     /// Starts a scan of all keys.
     pub fn create_scan(&self) -> ParallelScan<'_> {
         let cursors = PartitionId::iter_all(self.partition_count).map(|partition| (partition, 0)).collect();
-        ParallelScan { keyspace: self, cursors }
+        ParallelScan { keyspace: self, cursors, slots: 0..SLOT_COUNT as Slot }
+    }
+
+    /// Starts a scan of the keys in `slots`, which are within one partition.
+    pub fn create_slot_scan(&self, slots: Range<Slot>) -> ParallelScan<'_> {
+        let cursor =
+            (get_partition(slots.start, self.partition_count), u64::from(slots.start) << CURSOR_HASH_BITS);
+        ParallelScan { keyspace: self, cursors: vec![cursor], slots }
+    }
+
+    /// Returns the number of keys in `partition`.
+    pub async fn count_partition(&self, partition: PartitionId) -> CommandResult<u64> {
+        Ok(self.call_partition(partition, &[b"DBSIZE"]).await?.as_integer().ok_or(UNEXPECTED_REPLY)? as u64)
+    }
+
+    /// Deletes all keys of `partition`.
+    pub async fn flush_partition(&self, partition: PartitionId) -> CommandResult {
+        self.call_partition(partition, &[b"FLUSHALL"]).await.map(drop)
     }
 
     /// Starts to read the committed version of the partition of `slot`.
@@ -227,6 +244,7 @@ pub struct ParallelScan<'a> {
     keyspace: &'a Keyspace<'a>,
     /// The unfinished partitions, each with its cursor.
     cursors: Vec<(PartitionId, u64)>,
+    slots: Range<Slot>,
 }
 
 impl ParallelScan<'_> {
@@ -244,8 +262,10 @@ impl ParallelScan<'_> {
         let (is_finished, mut keys) = (calls.is_empty(), Vec::new());
         for (partition, call) in calls {
             let cursor = parse_scan_reply(&call.await?, &mut keys).ok_or(UNEXPECTED_REPLY)?;
-            self.cursors.extend((cursor != 0).then_some((partition, cursor)));
+            let is_finished = cursor == 0 || cursor >> CURSOR_HASH_BITS >= self.slots.end.into();
+            self.cursors.extend((!is_finished).then_some((partition, cursor)));
         }
+        keys.retain(|key| self.slots.contains(&compute_slot(key)));
         Ok((!is_finished).then_some(keys))
     }
 }

@@ -10,10 +10,13 @@ mod dev;
 mod node;
 mod sim;
 
+use std::path::Path;
 use std::process::ExitCode;
 
 use clap::{CommandFactory, Parser, Subcommand};
 use rushkv_cli_support::{frontend, output, reload};
+use rushkv_engine::{EngineSettings, RocksEngine};
+use rushkv_types::storage::{Engine, StorageResult};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -55,6 +58,13 @@ enum Command {
     Credentials(credentials::CredentialsCommand),
 }
 
+/// Creates the engine in which a restore rebuilds one partition.
+fn open_scratch_engine(directory: &Path) -> StorageResult<Box<dyn Engine>> {
+    let settings =
+        EngineSettings { block_cache_bytes: 8 << 20, checkpoint_bytes: 16 << 20, uses_direct_io: false };
+    Ok(Box::new(RocksEngine::open(directory, settings)?))
+}
+
 fn run_command(command: Command) -> anyhow::Result<()> {
     if matches!(
         command,
@@ -67,7 +77,7 @@ fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Server(options) => node::server::run_server(&options),
         Command::Manager(options) => node::manager::run_manager(&options),
         Command::Proxy(options) => rushkv_proxy::run_proxy(&options),
-        Command::Admin(arguments) => rushkv_admin::run_admin(arguments),
+        Command::Admin(arguments) => rushkv_admin::run_admin(arguments, open_scratch_engine),
         Command::Changes(options) => changes::run_changes(&options),
         Command::Import(options) => rushkv_import::run_import(options),
         Command::StatusPage(options) => rushkv_admin::status_page::run_status_page(&options),

@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 
-use rushkv_types::retention::{LogRetention, RetentionPolicy};
+use rushkv_types::retention::{ArchivePolicy, LogRetention, RetentionPolicy};
 use rushkv_types::superseded::SupersessionReason;
 use rushkv_types::{Address, Epoch, FeatureVersion, PartitionId, Slot, Version, WallTime};
 use serde::{Deserialize, Serialize};
@@ -75,6 +75,11 @@ pub enum AdminRequest {
     SetLogRetention {
         /// Without it, the replicas retain nothing.
         retention: Option<LogRetention>,
+    },
+    /// Starts, changes or stops the continuous backup.
+    SetArchive {
+        /// Without it, the servers upload nothing.
+        policy: Option<ArchivePolicy>,
     },
 }
 

@@ -8,7 +8,7 @@ use rushkv_types::{Address, Instant, REPLICA_COUNT, StoreRecord, StoreState};
 
 use super::forced_recovery::{MISSING_PLAN_MESSAGE, confirm_recovery, preview_recovery};
 use super::managers::{confirm_manager_removal, describe_rebuild_refusal, plan_manager_removal};
-use super::retention::decide_log_retention;
+use super::retention::{decide_archive, decide_log_retention};
 use super::status::{build_plan, build_status};
 use super::superseded::check_removal;
 use super::upgrade::{check_finalization, describe_finalization};
@@ -192,6 +192,7 @@ fn decide_request(view: &ClusterView, request: AdminRequest) -> Result<Decision,
         AdminRequest::SetLogRetention { retention } => {
             Decision::Apply(decide_log_retention(&view.state.map, retention)?)
         }
+        AdminRequest::SetArchive { policy } => Decision::Apply(decide_archive(&view.state.map, policy)?),
         AdminRequest::PlanBalance => Decision::Reply(build_plan(view)),
         AdminRequest::RecoverManagers(_) => {
             unreachable!("the caller answers rebuild requests")

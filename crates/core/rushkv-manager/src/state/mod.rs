@@ -342,7 +342,9 @@ impl ClusterState {
                 self.map.extensions.set(&policy);
                 self.map.revision += 1;
                 effects.involved_stores.extend(self.map.iter_current_stores());
-                format!("the change feed is {}", if policy.log.is_some() { "on" } else { "off" })
+                let [feed, archive] = [policy.log.is_some(), policy.archive.is_some()]
+                    .map(|is_on| if is_on { "on" } else { "off" });
+                format!("the change feed is {feed}, and the archive is {archive}")
             }
             AdminAction::SetInitialSize { partition_count, server_count } => {
                 self.initial_size = InitialSize { partition_count, server_count, ..self.initial_size };

@@ -5,6 +5,7 @@ use rushkv_types::storage::SpaceLevel;
 use rushkv_types::{Duration, EntryId, PartitionId};
 
 use super::Replicator;
+use crate::Arrival;
 use crate::clock::RunTime;
 use crate::protocol::state::ReplicaState;
 use crate::storage::retained_log::{RetainedLog, RetentionUpdate, TRIM_DIVISOR};
@@ -61,6 +62,13 @@ impl Replicator {
             self.replicas.visit_all(|replica| replica.state.is_dirty = true);
             self.context.checkpoint.is_requested = true;
         }
+    }
+
+    /// Returns whether no other primary had committed anything at `arrival`. If not, a later call may.
+    pub fn confirm_primary(&mut self, partition: PartitionId, arrival: Arrival) -> bool {
+        let primary = self.replicas.find_primary(partition);
+        primary
+            .is_some_and(|(primary, state)| primary.require_confirmation(state, &mut self.context, arrival))
     }
 
     fn get_promoted_state(&self, partition: PartitionId) -> &ReplicaState {

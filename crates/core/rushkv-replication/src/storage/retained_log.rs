@@ -163,22 +163,12 @@ pub struct RetainedLog {
 }
 
 impl RetainedLog {
-    /// Returns the replica whose engine keys hold the earlier entries.
-    pub fn get_replica(&self) -> ReplicaId {
-        self.replica
-    }
-
-    /// Returns the version of the last entry.
-    pub fn get_last_version(&self) -> Version {
-        self.recent_entries.get_last_version()
-    }
-
     /// Calls `visit` with each entry after the start until it returns false, and returns the start. The caller must check
     /// afterwards that the replica has not been replaced, and must discard the entries after a gap.
     pub fn visit_entries(
         &self,
         engine: &dyn Engine,
-        visit: &mut dyn FnMut(EntryId, &[u8]) -> bool,
+        visit: &mut dyn FnMut(EntryId, &[u8]) -> StorageResult<bool>,
     ) -> StorageResult<Result<LogCursor, LogGap>> {
         let start = match self.start {
             Some(start) => start,
@@ -204,7 +194,7 @@ impl RetainedLog {
                     previous = EntryId { epoch, version: previous.version + 1 };
                     if !is_stopped && previous.version > last_version && previous.version <= self.base.version
                     {
-                        (last_version, is_stopped) = (previous.version, !visit(previous, payload));
+                        (last_version, is_stopped) = (previous.version, !visit(previous, payload)?);
                     }
                 }
                 Ok(Ok(!is_stopped && last_version < self.base.version))
@@ -225,7 +215,11 @@ impl RetainedLog {
             if last_version < self.base.version {
                 return Ok(Err(LogGap::Trimmed));
             }
-            self.recent_entries.iter_entries().all(|(entry, payload)| visit(entry, payload));
+            for (entry, payload) in self.recent_entries.iter_entries() {
+                if !visit(entry, payload)? {
+                    break;
+                }
+            }
         }
         Ok(Ok(LogCursor { recovery_epoch: self.recovery_epoch, entry: start }))
     }

@@ -56,6 +56,12 @@ pub struct ServerStatistics {
     pub replica_count: usize,
     /// Keys in the partitions counted by `primary_count`, including expired keys not yet deleted.
     pub key_count: u64,
+    /// The age of the oldest write to those partitions that the archive may not restore, or 0 if it is off.
+    pub archive_lag_seconds: u64,
+    /// The server has a store for the continuous backup.
+    pub has_archive_store: bool,
+    /// The times that a partition could not continue its archived log.
+    pub archive_gap_count: u64,
     /// The revision of this server's map.
     pub map_revision: u64,
 }
@@ -129,6 +135,17 @@ impl ServerStatistics {
             ),
             gauge("replicas", "Partitions of which this server has a replica.", self.replica_count as u64),
             gauge("keys", "Keys in partitions of which this server is the primary.", self.key_count),
+            gauge(
+                "archive_stores",
+                "1 if this server has the option --archive.",
+                self.has_archive_store.into(),
+            ),
+            counter("archive_gaps", "Gaps that this server has left in the archive.", self.archive_gap_count),
+            gauge(
+                "archive_lag_seconds",
+                "Age of the oldest write that the archive may lack.",
+                self.archive_lag_seconds,
+            ),
             gauge("map_revision", "Revision of this server's cluster map.", self.map_revision),
         ]
     }

@@ -20,7 +20,9 @@ use rushkv_types::retention::{LogCursor, LogGap};
 use rushkv_types::storage::{Engine, StorageResult};
 use rushkv_types::{Epoch, Instant, PartitionId, Version};
 
-use super::tuning::{MAX_INLINE_BYTES, MAX_JOB_BYTES, MAX_JOB_COUNT, MAX_JOB_PARTITIONS, REPLY_INTERVAL};
+use super::tuning::feed::{
+    MAX_INLINE_BYTES, MAX_JOB_BYTES, MAX_JOB_COUNT, MAX_JOB_PARTITIONS, REPLY_INTERVAL,
+};
 use crate::Server;
 use crate::executor::request::Origin;
 use crate::frontend::connection::Identity;
@@ -180,13 +182,10 @@ fn read_logs(
             results.push((subscription, None));
             continue;
         }
-        let (mut reader, mut status, max_bytes) =
-            (WriteReader::default(), Ok(()), free_bytes / remaining_count);
+        let (mut reader, max_bytes) = (WriteReader::default(), free_bytes / remaining_count);
         let start = log.visit_entries(engine, &mut |entry, payload| {
-            status = reader.push_entry(entry, payload, |key| filter.is_selected(key));
-            status.is_ok() && (reader.byte_count < max_bytes || reader.last_entry != Some(entry))
+            reader.push_bounded(entry, payload, max_bytes, |key| filter.is_selected(key))
         })?;
-        status?;
         free_bytes = free_bytes.saturating_sub(reader.byte_count);
         results.push((subscription, Some(start.map(|start| (reader, start)))));
     }

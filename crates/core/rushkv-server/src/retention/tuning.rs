@@ -1,14 +1,40 @@
 //! The policy values of the readers of the retained log.
 
-use rushkv_types::Duration;
+pub(super) mod feed {
+    use rushkv_types::Duration;
 
-/// The least time between two replies with writes on one connection, so that each covers many commits.
-pub(super) const REPLY_INTERVAL: Duration = Duration::from_millis(2);
-/// The event loop reads at most about this many bytes of entries for one reply. A job reads a larger backlog.
-pub(super) const MAX_INLINE_BYTES: u64 = 256 << 10;
-/// A job ends with the write that reaches this size.
-pub(super) const MAX_JOB_BYTES: usize = 2 << 20;
-/// The most partitions of one job.
-pub(super) const MAX_JOB_PARTITIONS: usize = 64;
-/// The most jobs of all consumers. It bounds their share of the memory, the disk and the workers.
-pub(super) const MAX_JOB_COUNT: usize = 2;
+    /// The least time between two replies with writes on one connection, so that each covers many commits.
+    pub const REPLY_INTERVAL: Duration = Duration::from_millis(2);
+    /// The event loop reads at most about this many bytes of entries for one reply. A job reads a larger backlog.
+    pub const MAX_INLINE_BYTES: u64 = 256 << 10;
+    /// A job ends with the write that reaches this size.
+    pub const MAX_JOB_BYTES: usize = 2 << 20;
+    /// The most partitions of one job.
+    pub const MAX_JOB_PARTITIONS: usize = 64;
+    /// The most jobs of all consumers. It bounds their share of the memory, the disk and the workers.
+    pub const MAX_JOB_COUNT: usize = 2;
+}
+
+pub(super) mod archive {
+    use rushkv_types::Duration;
+
+    /// The uncompressed size of a page, and the largest of a log object.
+    pub const OBJECT_BYTES: usize = 4 << 20;
+    /// The most concurrent listings and uploads of logs.
+    pub const MAX_JOB_COUNT: usize = 8;
+    /// The most concurrent snapshots. Each keeps overwritten data on disk.
+    pub const MAX_SNAPSHOT_COUNT: usize = 4;
+    /// The uncompressed bytes per second of all snapshots of a server, which takes five minutes for 10 GB.
+    pub const SNAPSHOT_RATE: f64 = 32e6;
+    /// A partition gets a new snapshot when the log since the last one exceeds both that and this size, or has this many
+    /// objects. That bounds the time of a restore, and of the listing by a new primary.
+    pub const MIN_SNAPSHOT_LOG_BYTES: u64 = 16 << 20;
+    pub const MAX_SNAPSHOT_LOG_COUNT: usize = 10_000;
+    pub const PRUNES_PER_RETENTION: u64 = 16;
+    pub const PROGRESS_UPLOADS_PER_ROUND: u64 = 5;
+    pub const TICK_INTERVAL: Duration = Duration::from_millis(100);
+    /// The completions of this much time share one pass over the partitions.
+    pub const COMPLETION_DELAY: Duration = Duration::from_millis(2);
+    pub const RETRY_DELAY: Duration = Duration::from_millis(500);
+    pub const WARNING_INTERVAL: Duration = Duration::from_secs(30);
+}

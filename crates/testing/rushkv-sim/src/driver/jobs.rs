@@ -13,12 +13,13 @@ use serde::{Deserialize, Serialize};
 use super::machine::Input;
 use super::{Action, Device, Endpoint, MICROSECOND, Step, Time, World, draw_latency};
 
-const LANE_COUNT: usize = 6;
+const ARCHIVE_LATENCY_US: u64 = 20_000;
+const LANE_COUNT: usize = 7;
 
 fn get_worker_count(lane: JobLane) -> usize {
     match lane {
         JobLane::Log | JobLane::EngineWrite => 1,
-        JobLane::Read | JobLane::Script => 4,
+        JobLane::Read | JobLane::Script | JobLane::Archive => 4,
         JobLane::Bulk => 2,
         JobLane::UrgentCopy => 3,
     }
@@ -41,7 +42,7 @@ impl JobClass {
         match lane {
             JobLane::Read | JobLane::Script => Self::Read,
             JobLane::Log | JobLane::EngineWrite => Self::Write,
-            JobLane::Bulk | JobLane::UrgentCopy => Self::Bulk,
+            JobLane::Bulk | JobLane::UrgentCopy | JobLane::Archive => Self::Bulk,
         }
     }
 }
@@ -155,6 +156,7 @@ impl World {
         });
         let mean_latency_us = match lane {
             JobLane::Log => self.hardware.sync_latency_us,
+            JobLane::Archive => ARCHIVE_LATENCY_US,
             JobLane::EngineWrite => 4 * self.hardware.sync_latency_us,
             JobLane::Read | JobLane::Script | JobLane::Bulk | JobLane::UrgentCopy => {
                 self.hardware.read_latency_us

@@ -3,7 +3,7 @@
 //! The servers keep the history, so it needs neither the managers nor a database. A restart erases a server's part.
 
 mod explanation;
-mod period;
+pub(crate) mod period;
 
 use std::sync::Arc;
 use std::time::Duration;

@@ -2,6 +2,7 @@
 
 use std::net::SocketAddr;
 use std::num::NonZero;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -9,6 +10,7 @@ use anyhow::{Context, bail, ensure};
 use rushkv_cli_support::size::format_bytes;
 use rushkv_cli_support::size::{parse_rate, parse_size};
 use rushkv_engine::{EngineSettings, record_quarantine};
+use rushkv_object_store::ArchiveStore;
 use rushkv_replication::{
     CopyPacing, DAMAGED_MARKER, MAX_LEASE, Quarantine, ReplicationSettings, has_marker, mark_damage,
 };
@@ -19,6 +21,7 @@ use rushkv_server::{Server, ServerSettings};
 use rushkv_types::StoreInfo;
 use rushkv_types::storage::Storage;
 
+use super::config_file::create_path_parser;
 use super::damaged_store::{empty_released_store, open_engine, salvage_store};
 use super::machine::{compute_io_thread_count, fit_memory_budget, read_memory_limit};
 use super::memory::{configure_allocators, start_memory_monitor};
@@ -56,6 +59,13 @@ pub struct ServerOptions {
     /// container's limit.
     #[arg(long, value_name = "SIZE", default_value = "1GiB", value_parser = parse_size)]
     memory: u64,
+    /// Where the continuous backup goes once `admin archive enable` has run: s3://BUCKET/PREFIX, or a directory that all
+    /// servers share.
+    #[arg(long, value_name = "LOCATION")]
+    archive: Option<String>,
+    /// The TOML file with the keys and the endpoint of that bucket.
+    #[arg(long, value_name = "FILE", requires = "archive", value_parser = create_path_parser())]
+    archive_credentials: Option<PathBuf>,
     #[command(flatten)]
     node: NodeOptions,
     #[command(flatten)]
@@ -175,6 +185,11 @@ fn get_replica_address(clients: &Endpoint, offset: NonZero<u16>) -> anyhow::Resu
     Ok((ip, replica_port).into())
 }
 
+fn open_archive(options: &ServerOptions) -> anyhow::Result<Option<ArchiveStore>> {
+    let credentials = options.archive_credentials.as_deref();
+    options.archive.as_ref().map(|location| ArchiveStore::open(location, credentials, true)).transpose()
+}
+
 /// Runs a server until it is stopped.
 pub fn run_server(options: &ServerOptions) -> anyhow::Result<()> {
     let memory_bytes = fit_memory_budget(options.memory, read_memory_limit())? as usize;
@@ -202,6 +217,7 @@ pub fn run_server(options: &ServerOptions) -> anyhow::Result<()> {
     if let Some(directory) = &options.node.credentials {
         settings.users = read_users(directory)?;
     }
+    settings.archive = open_archive(options)?.map(|store| Arc::new(store) as _);
     settings.replica_port_offset = options.replica_port_offset;
     options.tuning.apply_options(&mut settings)?;
 

@@ -1,0 +1,58 @@
+//! The continuous backup: snapshots and the log of each partition as immutable objects.
+//!
+//! ```text
+//! progress/CLUSTER-STORE                     up to when each partition's log is archived
+//! CLUSTER/PARTITION/snapshots/GENERATION-…   lists the pages of a snapshot, and is written after them
+//! CLUSTER/PARTITION/pages/GENERATION-…       keys, as the write that creates them
+//! CLUSTER/PARTITION/log/GENERATION-…         consecutive writes
+//! ```
+//!
+//! A *generation* is one uninterrupted log with its snapshots. A primary that cannot continue the latest one starts
+//! another. The listing is the only state, and objects with overlapping versions hold the same writes, so primaries need no
+//! lock. All functions block on an [`ObjectStore`], and run in jobs. See `journal/continuous-backup.md`.
+
+mod encoding;
+mod listing;
+mod names;
+mod progress;
+mod prune;
+mod rebuild;
+mod upload;
+
+use rushkv_types::storage::StorageError;
+
+pub use listing::{Chain, PartitionListing, TimeRange, intersect_ranges};
+pub use names::{Generation, LogName, PartitionDirectory, SnapshotName};
+pub use progress::{ArchiveProgress, list_clusters};
+pub use prune::prune_partition;
+pub use rebuild::{KeySelection, RestorePlan};
+pub use upload::{SnapshotUpload, upload_log};
+
+/// The reason why an operation on the archive failed.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ArchiveError {
+    /// The store has failed or has not answered. A write may still take effect.
+    #[error("{0}")]
+    Store(String),
+    /// An object is missing, or fails its validation.
+    #[error("the archive is damaged: {0}")]
+    Damaged(String),
+    /// The local engine has failed.
+    #[error(transparent)]
+    Storage(#[from] StorageError),
+}
+
+/// The result of an operation on the archive.
+pub type ArchiveResult<T> = Result<T, ArchiveError>;
+
+/// A directory or a bucket. Names have `/` as their separator.
+pub trait ObjectStore: Send + Sync + std::fmt::Debug {
+    /// Creates or replaces an object atomically and durably.
+    fn put_object(&self, name: &str, bytes: Vec<u8>) -> ArchiveResult<()>;
+    /// Reads objects concurrently. One that does not exist is `None`.
+    fn get_objects(&self, names: &[String]) -> ArchiveResult<Vec<Option<Vec<u8>>>>;
+    /// Returns the name within `directory` and the size of each object whose name is above `offset`, in any order.
+    fn list_objects(&self, directory: &str, offset: &str) -> ArchiveResult<Vec<(String, u64)>>;
+    /// Deletes those of the objects that exist.
+    fn delete_objects(&self, names: &[String]) -> ArchiveResult<()>;
+}

@@ -1,0 +1,166 @@
+//! Rebuilds the keys that a partition had at a time: the pages of a snapshot, and then its log.
+
+use rushkv_store::WriteApplier;
+use rushkv_types::feed::FeedWrite;
+use rushkv_types::storage::Engine;
+use rushkv_types::{ReplicaId, Version, WallTime, compute_slot, get_hash_key};
+use serde_bytes::ByteBuf;
+
+use crate::encoding::{decode_object, verify_object};
+use crate::upload::Manifest;
+use crate::{
+    ArchiveError, ArchiveProgress, ArchiveResult, Chain, ObjectStore, PartitionDirectory, PartitionListing,
+};
+
+/// Objects are read concurrently up to this number or this stored size.
+const MAX_CONCURRENT_OBJECTS: usize = 64;
+const MAX_CONCURRENT_BYTES: u64 = 8 << 20;
+
+/// The keys of a partition that a restore covers.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum KeySelection {
+    /// All keys.
+    All,
+    /// The keys with this hash key.
+    HashKey(Vec<u8>),
+    /// The keys that start with these bytes.
+    Prefix(Vec<u8>),
+}
+
+impl KeySelection {
+    /// Returns whether it covers `key`.
+    pub fn contains_key(&self, key: &[u8]) -> bool {
+        match self {
+            Self::All => true,
+            Self::HashKey(hash_key) => get_hash_key(key) == hash_key,
+            Self::Prefix(prefix) => key.starts_with(prefix),
+        }
+    }
+
+    /// Returns the slot of all its keys, if they have only one.
+    pub fn find_slot(&self) -> Option<rushkv_types::Slot> {
+        match self {
+            Self::HashKey(hash_key) => Some(compute_slot(hash_key)),
+            Self::Prefix(prefix) if get_hash_key(prefix) != prefix => Some(compute_slot(prefix)),
+            Self::All | Self::Prefix(_) => None,
+        }
+    }
+}
+
+/// The objects that restore one partition.
+#[derive(Clone, Debug)]
+pub struct RestorePlan {
+    directory: PartitionDirectory,
+    /// Has only the log objects that may hold a write up to `time`.
+    pub chain: Chain,
+    time: Option<WallTime>,
+}
+
+impl PartitionListing {
+    /// Returns the plan for `time`, or for the end of the archive. It is `None` if that is not restorable.
+    pub fn plan_restore(
+        &self,
+        progress: &ArchiveProgress,
+        time: Option<WallTime>,
+    ) -> ArchiveResult<Option<RestorePlan>> {
+        let mut chains = self.iter_chains(progress);
+        let chain = match time {
+            Some(time) => chains.rfind(|chain| chain.get_range().contains(&time)),
+            None => chains.max_by_key(|chain| chain.end_time.max(chain.snapshot.time)),
+        };
+        let Some(mut chain) = chain else { return Ok(None) };
+        if let (None, Some(version)) = (time, chain.missing_version) {
+            let directory = self.directory.format_directory("log");
+            return Err(ArchiveError::Damaged(format!(
+                "{directory} lacks the object with version {version}"
+            )));
+        }
+        let last_index = chain.logs.iter().position(|log| time.is_some_and(|time| log.last_time > time));
+        chain.logs.truncate(last_index.map_or(usize::MAX, |index| index + 1));
+        Ok(Some(RestorePlan { directory: self.directory, chain, time }))
+    }
+}
+
+/// Calls `visit` with the name and the bytes of each of `objects`, which are names with their approximate sizes.
+fn visit_objects(
+    store: &dyn ObjectStore,
+    objects: impl IntoIterator<Item = (String, u64)>,
+    mut visit: impl FnMut(&str, Option<&[u8]>) -> ArchiveResult<()>,
+) -> ArchiveResult<()> {
+    let (mut objects, mut names, mut byte_count) = (objects.into_iter().peekable(), Vec::new(), 0);
+    while let Some((name, object_bytes)) = objects.next() {
+        names.push(name);
+        byte_count += object_bytes;
+        if names.len() == MAX_CONCURRENT_OBJECTS
+            || byte_count >= MAX_CONCURRENT_BYTES
+            || objects.peek().is_none()
+        {
+            names
+                .iter()
+                .zip(store.get_objects(&names)?)
+                .try_for_each(|(name, bytes)| visit(name, bytes.as_deref()))?;
+            (names, byte_count) = (Vec::new(), 0);
+        }
+    }
+    Ok(())
+}
+
+impl RestorePlan {
+    fn list_pages(
+        &self,
+        store: &dyn ObjectStore,
+        selection: &KeySelection,
+    ) -> ArchiveResult<Vec<(String, u64)>> {
+        let (snapshot, slot) = (&self.chain.snapshot, selection.find_slot());
+        let name = self.directory.format_snapshot(snapshot);
+        let bytes = store.get_objects(std::slice::from_ref(&name))?.pop().flatten();
+        let manifest: Manifest = decode_object(&name, bytes.as_deref())?;
+        let page_bytes = snapshot.byte_count / manifest.len().max(1) as u64;
+        let pages = (0..).zip(manifest).filter(|(_, slots)| slot.is_none_or(|slot| slots.contains(&slot)));
+        Ok(pages
+            .map(|(index, _)| (self.directory.format_page(snapshot.get_page_name(index)), page_bytes))
+            .collect())
+    }
+
+    fn iter_logs(&self) -> impl Iterator<Item = (String, u64)> {
+        self.chain.logs.iter().map(|log| (self.directory.format_log(log), log.byte_count))
+    }
+
+    /// Checks that every object for `selection` is intact, and returns their size.
+    pub fn verify_objects(&self, store: &dyn ObjectStore, selection: &KeySelection) -> ArchiveResult<usize> {
+        let mut byte_count = 0;
+        visit_objects(
+            store,
+            self.list_pages(store, selection)?.into_iter().chain(self.iter_logs()),
+            |name, bytes| verify_object(name, bytes).map(|frame| byte_count += frame.len()),
+        )?;
+        Ok(byte_count)
+    }
+
+    /// Writes the keys of `selection` to the empty `replica` of `engine`, and returns the version of their last write.
+    pub fn rebuild_keys(
+        &self,
+        store: &dyn ObjectStore,
+        selection: &KeySelection,
+        (engine, replica): (&dyn Engine, ReplicaId),
+    ) -> ArchiveResult<Version> {
+        let is_selected = |key: &[u8]| selection.contains_key(key);
+        let mut applier =
+            WriteApplier::new(engine, replica, (*selection != KeySelection::All).then_some(&is_selected));
+        visit_objects(store, self.list_pages(store, selection)?, |name, bytes| {
+            Ok(applier.push_write(false, &decode_object::<ByteBuf>(name, bytes)?)?)
+        })?;
+        let mut version = self.chain.snapshot.cursor.entry.version;
+        visit_objects(store, self.iter_logs(), |name, bytes| {
+            for write in decode_object::<Vec<FeedWrite>>(name, bytes)? {
+                if write.version > version && self.time.is_none_or(|time| write.time <= time) {
+                    applier.push_write(write.clears_partition, &write.mutations)?;
+                    version = write.version;
+                }
+            }
+            Ok(())
+        })?;
+        applier.flush_writes()?;
+        Ok(version)
+    }
+}

@@ -1,0 +1,96 @@
+//! Writes log objects and snapshots.
+
+use std::ops::RangeInclusive;
+
+use rushkv_replication::RetainedLog;
+use rushkv_store::{PageCursor, read_stored_time};
+use rushkv_types::retention::{LogCursor, LogGap};
+use rushkv_types::storage::{Engine, SnapshotId, StorageResult};
+use rushkv_types::{ReplicaId, Slot, WallTime};
+
+use crate::encoding::put_value;
+use crate::{ArchiveResult, Generation, LogName, ObjectStore, PartitionDirectory, SnapshotName};
+
+/// The value of a snapshot's object: the slots of the keys in each page.
+pub(crate) type Manifest = Vec<RangeInclusive<Slot>>;
+
+/// Uploads about `max_bytes` from the start of `log` as one object.
+pub fn upload_log(
+    (store, engine): (&dyn ObjectStore, &dyn Engine),
+    (directory, generation): (PartitionDirectory, Generation),
+    log: &RetainedLog,
+    max_bytes: usize,
+) -> ArchiveResult<Result<LogName, LogGap>> {
+    let mut reader = rushkv_store::WriteReader::default();
+    let start = match log.visit_entries(engine, &mut |entry, payload| {
+        reader.push_bounded(entry, payload, max_bytes, |_| true)
+    })? {
+        Ok(start) => start,
+        Err(gap) => return Ok(Err(gap)),
+    };
+    let name = LogName {
+        generation,
+        previous_version: start.entry.version,
+        cursor: LogCursor { entry: reader.last_entry.unwrap_or(start.entry), ..start },
+        last_time: reader.writes.last().map_or(0, |write| write.time),
+        byte_count: 0,
+    };
+    let byte_count = put_value(store, &directory.format_log(&name), &reader.writes)?;
+    Ok(Ok(LogName { byte_count, ..name }))
+}
+
+/// The upload of one engine snapshot, page by page.
+pub struct SnapshotUpload {
+    directory: PartitionDirectory,
+    name: SnapshotName,
+    pages: PageCursor,
+    manifest: Manifest,
+    /// The snapshot, which the caller closes.
+    pub snapshot: SnapshotId,
+}
+
+impl SnapshotUpload {
+    /// Prepares the upload of `replica`, whose keys in `snapshot` hold exactly the writes before `cursor`.
+    pub fn new(
+        (directory, generation): (PartitionDirectory, Generation),
+        (replica, snapshot): (ReplicaId, SnapshotId),
+        cursor: LogCursor,
+        time: WallTime,
+    ) -> Self {
+        let name = SnapshotName { generation, cursor, time, byte_count: 0 };
+        Self {
+            directory,
+            name,
+            pages: PageCursor::new(replica, snapshot),
+            manifest: Manifest::new(),
+            snapshot,
+        }
+    }
+
+    /// Opens a snapshot of `engine`, and returns it with the time of the last write of `replica`.
+    pub fn open_snapshot(engine: &dyn Engine, replica: ReplicaId) -> StorageResult<(SnapshotId, WallTime)> {
+        read_stored_time(engine, replica).map(|time| (engine.open_snapshot(), time))
+    }
+
+    /// Uploads the next page of about `max_bytes`, and returns its uncompressed size. After the last page it completes the
+    /// snapshot, and also returns its name. It cannot continue after an error.
+    pub fn upload_page(
+        &mut self,
+        store: &dyn ObjectStore,
+        engine: &dyn Engine,
+        max_bytes: usize,
+    ) -> ArchiveResult<(usize, Option<SnapshotName>)> {
+        let page = self.pages.read_page(engine, max_bytes)?;
+        let page_bytes = page.as_ref().map_or(0, |page| page.mutations.len());
+        if let Some(page) = page {
+            let name = self.directory.format_page(self.name.get_page_name(self.manifest.len() as u64));
+            self.name.byte_count += put_value(store, &name, &page.mutations)?;
+            self.manifest.push(page.slots);
+        }
+        if !self.pages.is_finished() {
+            return Ok((page_bytes, None));
+        }
+        put_value(store, &self.directory.format_snapshot(&self.name), &self.manifest)?;
+        Ok((page_bytes, Some(self.name)))
+    }
+}

@@ -1,0 +1,574 @@
+//! Uploads the log and the snapshots of the partitions that this server leads. [`rushkv_archive`] has the format.
+//!
+//! A *round* of a partition confirms that this server is its primary, and then uploads what has committed. That proves the
+//! archive complete up to the start of the round. No failure of the store can delay a request.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use rushkv_archive::{
+    ArchiveError, ArchiveProgress, ArchiveResult, Chain, Generation, LogName, ObjectStore,
+    PartitionDirectory, PartitionListing, SnapshotName, SnapshotUpload, prune_partition, upload_log,
+};
+use rushkv_replication::{Arrival, LogProgress, Replicator};
+use rushkv_types::driver::{Host, JobLane};
+use rushkv_types::retention::{ArchivePolicy, LogCursor, LogGap};
+use rushkv_types::storage::{Engine, SnapshotId, StorageError, StorageResult};
+use rushkv_types::{Duration, Instant, PartitionId, ReplicaId, Version, WallTime};
+
+use super::tuning::archive as tuning;
+
+/// The state of the uploads of one server.
+pub(crate) struct Archiver {
+    store: Option<Arc<dyn ObjectStore>>,
+    policy: Option<ArchivePolicy>,
+    /// The promoted partitions, while there is a policy.
+    partitions: BTreeMap<PartitionId, PartitionArchive>,
+    last_promotion: u64,
+    next_tick_at: Instant,
+    /// The next tick starts here, so that a limit on jobs starves no partition.
+    next_partition: PartitionId,
+    /// The jobs of rounds.
+    job_count: usize,
+    /// The snapshots that wait for the rate limit, and the number of all that are in progress.
+    idle_snapshots: Vec<(Owner, Box<SnapshotUpload>)>,
+    snapshot_count: usize,
+    next_page_at: Instant,
+    is_pruning: bool,
+    progress: ArchiveProgress,
+    /// When `progress` is uploaded next. It is [`Instant::NEVER`] during an upload.
+    next_progress_at: Instant,
+    has_new_progress: bool,
+    has_stored_progress: bool,
+    next_warning_at: Instant,
+    pub gap_count: u64,
+}
+
+/// One promotion of a partition. The results of jobs for an earlier one are ignored.
+#[derive(Clone, Copy)]
+struct Owner {
+    partition: PartitionId,
+    promotion: u64,
+}
+
+struct Round {
+    arrival: Arrival,
+    time: WallTime,
+    /// The version to upload, once the primary is confirmed.
+    target_version: Option<Version>,
+}
+
+/// The generation that a primary continues.
+struct Upload {
+    generation: Generation,
+    cursor: LogCursor,
+    snapshot: Option<SnapshotName>,
+    /// The log objects since `snapshot`.
+    log_bytes: u64,
+    log_count: usize,
+    /// The local log is known to contain `cursor`.
+    is_verified: bool,
+}
+
+struct PartitionArchive {
+    promotion: u64,
+    /// Absent until the archive has been listed.
+    upload: Option<Upload>,
+    round: Option<Round>,
+    /// When the next round starts, or a failed job is repeated.
+    next_attempt_at: Instant,
+    has_job: bool,
+    has_finished_round: bool,
+    /// [`Instant::NEVER`] while a snapshot is in progress.
+    next_snapshot_at: Instant,
+    next_prune_at: Instant,
+    /// The start of the last round that is restorable, or else the promotion.
+    archived_at: Instant,
+}
+
+/// The output of an archive job.
+pub(crate) struct ArchiveCompletion(Outcome);
+
+enum Outcome {
+    Listed(Owner, ArchiveResult<Option<Chain>>),
+    LogUploaded(Owner, ArchiveResult<Result<LogName, LogGap>>),
+    SnapshotOpened(Owner, ReplicaId, StorageResult<(SnapshotId, WallTime)>),
+    PageUploaded(Owner, Box<SnapshotUpload>, ArchiveResult<(usize, Option<SnapshotName>)>),
+    SnapshotClosed,
+    Pruned(ArchiveResult<()>),
+    ProgressUploaded(ArchiveResult<ArchiveProgress>),
+}
+
+/// What the archiver needs of its server.
+pub(crate) struct Scope<'a> {
+    pub host: &'a mut dyn Host,
+    pub replicator: &'a mut Replicator,
+    pub now: Instant,
+}
+
+impl Scope<'_> {
+    fn get_directory(&self, partition: PartitionId) -> PartitionDirectory {
+        PartitionDirectory {
+            cluster: self.replicator.get_cluster().expect("a primary has a cluster"),
+            partition,
+        }
+    }
+
+    fn get_earliest_time(&self) -> WallTime {
+        self.replicator.get_wall_clock().get_earliest_time(self.now)
+    }
+
+    fn submit_job(&mut self, lane: JobLane, job: impl FnOnce(&dyn Engine) -> Outcome + Send + 'static) {
+        self.host.submit_job(lane, Box::new(move |storage| Box::new(ArchiveCompletion(job(storage.engine)))));
+    }
+
+    fn close_snapshot(&mut self, snapshot: SnapshotId) {
+        self.submit_job(JobLane::Bulk, move |engine| {
+            engine.close_snapshot(snapshot);
+            Outcome::SnapshotClosed
+        });
+    }
+}
+
+impl Upload {
+    fn needs_snapshot(&self, policy: ArchivePolicy, now: WallTime) -> bool {
+        self.snapshot.is_none_or(|snapshot| {
+            self.log_bytes > snapshot.byte_count.max(tuning::MIN_SNAPSHOT_LOG_BYTES)
+                || self.log_count > tuning::MAX_SNAPSHOT_LOG_COUNT
+                // Only a later snapshot lets the log expire.
+                || self.log_count > 0 && now.saturating_sub(snapshot.time) > policy.retention_ms
+        })
+    }
+}
+
+impl PartitionArchive {
+    /// Continues with a generation that starts at the applied entry, which no later snapshot precedes.
+    fn start_generation(&mut self, scope: &Scope<'_>, partition: PartitionId) {
+        let sequence = self.upload.as_ref().map_or(0, |upload| upload.generation.sequence) + 1;
+        let generation =
+            Generation { sequence, epoch: scope.replicator.get_commit_cursor(partition).entry.epoch };
+        let cursor = scope.replicator.get_applied_cursor(partition);
+        self.upload = Some(Upload {
+            generation,
+            cursor,
+            snapshot: None,
+            log_bytes: 0,
+            log_count: 0,
+            is_verified: true,
+        });
+    }
+
+    /// Returns the generation, if a round has shown that this log continues it.
+    fn find_continued_generation(&self) -> Option<Generation> {
+        self.upload.as_ref().filter(|upload| upload.is_verified).map(|upload| upload.generation)
+    }
+
+    fn handle_gap(&mut self, scope: &mut Scope<'_>, partition: PartitionId, gap: LogGap) {
+        tracing::warn!(partition = partition.0, "the archive has a gap until the next snapshot: {gap}");
+        scope.host.count_event("server_archive_gap");
+        self.start_generation(scope, partition);
+    }
+}
+
+impl Archiver {
+    pub fn new(store: Option<Arc<dyn ObjectStore>>) -> Self {
+        Self {
+            store,
+            policy: None,
+            partitions: BTreeMap::new(),
+            last_promotion: 0,
+            next_tick_at: Instant::NEVER,
+            next_partition: PartitionId::FIRST,
+            job_count: 0,
+            idle_snapshots: Vec::new(),
+            snapshot_count: 0,
+            next_page_at: Instant::ZERO,
+            is_pruning: false,
+            progress: ArchiveProgress::default(),
+            next_progress_at: Instant::ZERO,
+            has_new_progress: false,
+            has_stored_progress: false,
+            next_warning_at: Instant::ZERO,
+            gap_count: 0,
+        }
+    }
+
+    /// Follows the `policy` of a new map.
+    pub fn set_policy(
+        &mut self,
+        policy: Option<ArchivePolicy>,
+        promoted: impl Iterator<Item = PartitionId>,
+        now: Instant,
+    ) {
+        if std::mem::replace(&mut self.policy, policy).is_some() != policy.is_some() {
+            self.partitions.clear();
+            promoted.for_each(|partition| self.record_role(partition, true, now));
+            self.next_tick_at = now;
+        }
+    }
+
+    /// Records the promotion or the demotion of `partition`.
+    pub fn record_role(&mut self, partition: PartitionId, is_promoted: bool, now: Instant) {
+        self.partitions.remove(&partition);
+        if is_promoted && self.policy.is_some() {
+            self.last_promotion += 1;
+            let archive = PartitionArchive {
+                promotion: self.last_promotion,
+                upload: None,
+                round: None,
+                next_attempt_at: now,
+                has_job: false,
+                has_finished_round: false,
+                next_snapshot_at: now,
+                next_prune_at: now,
+                archived_at: now,
+            };
+            self.partitions.insert(partition, archive);
+        }
+    }
+
+    /// Returns the age of the oldest write that may not be restorable.
+    pub fn compute_lag(&self, now: Instant) -> Duration {
+        self.partitions.values().map(|archive| now - archive.archived_at).max().unwrap_or_default()
+    }
+
+    /// Starts the jobs that are due, and returns the time of the next call.
+    #[inline]
+    pub fn advance_uploads(&mut self, scope: &mut Scope<'_>) -> Instant {
+        if scope.now >= self.next_tick_at {
+            self.run_tick(scope);
+        }
+        self.next_tick_at
+    }
+
+    fn run_tick(&mut self, scope: &mut Scope<'_>) {
+        self.next_tick_at = Instant::NEVER;
+        let Some(policy) = self.policy else {
+            return self
+                .idle_snapshots
+                .drain(..)
+                .for_each(|(_, upload)| scope.close_snapshot(upload.snapshot));
+        };
+        let interval = Duration::from_millis(policy.interval_ms);
+        self.next_tick_at = scope.now + (interval / 4).min(tuning::TICK_INTERVAL);
+        let Some(store) = self.store.clone() else {
+            return self.report_error(
+                scope,
+                &ArchiveError::Store("this server lacks the option --archive".to_owned()),
+            );
+        };
+        let (earlier, later) =
+            (self.partitions.range(..self.next_partition), self.partitions.range(self.next_partition..));
+        let is_due = |archive: &PartitionArchive| !archive.has_job && scope.now >= archive.next_attempt_at;
+        let due: Vec<_> = later
+            .chain(earlier)
+            .filter(|(_, archive)| is_due(archive))
+            .map(|(&partition, _)| partition)
+            .collect();
+        for partition in due {
+            if self.job_count == tuning::MAX_JOB_COUNT {
+                self.next_partition = partition;
+                break;
+            }
+            self.advance_round(scope, &store, partition, interval);
+        }
+        self.advance_snapshots(scope, &store, policy);
+        self.start_pruning(scope, &store, policy);
+        if self.has_new_progress && scope.now >= self.next_progress_at {
+            (self.has_new_progress, self.next_progress_at) = (false, Instant::NEVER);
+            self.progress.partition_count = scope.replicator.get_map().get_partition_count();
+            let min_time = scope.get_earliest_time().saturating_sub(policy.retention_ms);
+            self.progress.merge_marks(ArchiveProgress::default(), min_time);
+            let server =
+                (scope.get_directory(PartitionId::FIRST).cluster, scope.replicator.get_member().store);
+            let (mut progress, is_first) = (self.progress.clone(), !self.has_stored_progress);
+            scope.submit_job(JobLane::Archive, move |_| {
+                Outcome::ProgressUploaded(progress.upload_marks(&*store, server, is_first).map(|()| progress))
+            });
+        }
+    }
+
+    fn advance_round(
+        &mut self,
+        scope: &mut Scope<'_>,
+        store: &Arc<dyn ObjectStore>,
+        partition: PartitionId,
+        interval: Duration,
+    ) {
+        let archive = self.partitions.get_mut(&partition).expect("the partition is promoted");
+        let (owner, directory, store) = (
+            Owner { partition, promotion: archive.promotion },
+            scope.get_directory(partition),
+            store.clone(),
+        );
+        let Some(upload) = &mut archive.upload else {
+            (archive.has_job, self.job_count) = (true, self.job_count + 1);
+            return scope.submit_job(JobLane::Archive, move |_| {
+                Outcome::Listed(owner, PartitionListing::read_last_chain(&*store, directory))
+            });
+        };
+        let round = archive.round.get_or_insert_with(|| Round {
+            arrival: scope.replicator.get_arrival(scope.now),
+            // A later write can have the same time.
+            time: scope.get_earliest_time().saturating_sub(1),
+            target_version: None,
+        });
+        if round.target_version.is_none() && scope.replicator.confirm_primary(partition, round.arrival) {
+            round.target_version = Some(scope.replicator.get_commit_cursor(partition).entry.version);
+        }
+        let Some(target_version) = round.target_version else { return };
+        let (generation, cursor) = (upload.generation, upload.cursor);
+        match scope.replicator.locate_cursor(partition, cursor) {
+            // The listing precedes the confirmation, so no successor has written it.
+            LogProgress::Ahead | LogProgress::Diverged => {
+                self.gap_count += 1;
+                archive.handle_gap(scope, partition, LogGap::Diverged)
+            }
+            _ if cursor.entry.version < target_version => {
+                let log = scope.replicator.open_retained_log(partition, Some(cursor));
+                let log = log.and_then(Result::ok).expect("the cursor belongs to this log");
+                (archive.has_job, self.job_count) = (true, self.job_count + 1);
+                scope.submit_job(JobLane::Archive, move |engine| {
+                    Outcome::LogUploaded(
+                        owner,
+                        upload_log((&*store, engine), (directory, generation), &log, tuning::OBJECT_BYTES),
+                    )
+                });
+            }
+            _ => {
+                self.progress.record_mark(partition, generation, round.time, cursor.entry.version);
+                (self.has_new_progress, upload.is_verified) = (true, true);
+                if upload.snapshot.is_some() {
+                    archive.archived_at = round.arrival.time;
+                }
+                // The first round is shortened, so that the partitions of one server do not upload at the same moment.
+                let share = if std::mem::replace(&mut archive.has_finished_round, true) {
+                    16
+                } else {
+                    partition.0 % 16 + 1
+                };
+                (archive.next_attempt_at, archive.round) = (round.arrival.time + interval * share / 16, None);
+            }
+        }
+    }
+
+    fn advance_snapshots(
+        &mut self,
+        scope: &mut Scope<'_>,
+        store: &Arc<dyn ObjectStore>,
+        policy: ArchivePolicy,
+    ) {
+        let wall_time = scope.get_earliest_time();
+        // A partition that has no snapshot goes first.
+        for needs_first_snapshot in [true, false] {
+            for (&partition, archive) in &mut self.partitions {
+                let is_due = |upload: &Upload| {
+                    upload.is_verified
+                        && upload.snapshot.is_none() == needs_first_snapshot
+                        && upload.needs_snapshot(policy, wall_time)
+                };
+                if self.snapshot_count == tuning::MAX_SNAPSHOT_COUNT {
+                    break;
+                }
+                if scope.now >= archive.next_snapshot_at && archive.upload.as_ref().is_some_and(is_due) {
+                    (archive.next_snapshot_at, self.snapshot_count) =
+                        (Instant::NEVER, self.snapshot_count + 1);
+                    let owner = Owner { partition, promotion: archive.promotion };
+                    let replica =
+                        scope.replicator.inspect_replica(partition).expect("a primary has a replica").replica;
+                    // This lane orders the job among checkpoints.
+                    scope.submit_job(JobLane::EngineWrite, move |engine| {
+                        Outcome::SnapshotOpened(
+                            owner,
+                            replica,
+                            SnapshotUpload::open_snapshot(engine, replica),
+                        )
+                    });
+                }
+            }
+        }
+        while scope.now >= self.next_page_at && !self.idle_snapshots.is_empty() {
+            let ((owner, mut upload), store) = (self.idle_snapshots.remove(0), store.clone());
+            scope.submit_job(JobLane::Archive, move |engine| {
+                let result = upload.upload_page(&*store, engine, tuning::OBJECT_BYTES);
+                Outcome::PageUploaded(owner, upload, result)
+            });
+        }
+        if !self.idle_snapshots.is_empty() {
+            self.next_tick_at = self.next_tick_at.min(self.next_page_at);
+        }
+    }
+
+    fn start_pruning(&mut self, scope: &mut Scope<'_>, store: &Arc<dyn ObjectStore>, policy: ArchivePolicy) {
+        let find_generation = |archive: &PartitionArchive| {
+            Some(archive.upload.as_ref()?.snapshot?.generation).filter(|_| scope.now >= archive.next_prune_at)
+        };
+        if !self.is_pruning
+            && let Some((generation, partition, archive)) = (self.partitions.iter_mut())
+                .find_map(|(&partition, archive)| Some((find_generation(archive)?, partition, archive)))
+        {
+            let interval = Duration::from_millis(policy.retention_ms / tuning::PRUNES_PER_RETENTION);
+            (archive.next_prune_at, self.is_pruning) = (scope.now + interval, true);
+            let (store, directory, now) =
+                (store.clone(), scope.get_directory(partition), scope.get_earliest_time());
+            scope.submit_job(JobLane::Archive, move |_| {
+                Outcome::Pruned(prune_partition(&*store, (directory, generation), now, policy.retention_ms))
+            });
+        }
+    }
+
+    fn find_archive(&mut self, Owner { partition, promotion }: Owner) -> Option<&mut PartitionArchive> {
+        self.partitions.get_mut(&partition).filter(|archive| archive.promotion == promotion)
+    }
+
+    fn report_error(&mut self, scope: &mut Scope<'_>, error: &ArchiveError) {
+        scope.host.count_event("server_archive_error");
+        match error {
+            // The tables of a corrupt value are intact, so a restart would change nothing.
+            ArchiveError::Storage(error) if !matches!(error, StorageError::Corrupt(_)) => {
+                scope.replicator.fail_store(error.clone())
+            }
+            _ if scope.now < self.next_warning_at => {}
+            _ => {
+                self.next_warning_at = scope.now + tuning::WARNING_INTERVAL;
+                tracing::warn!(%error, "cannot write the archive");
+            }
+        }
+    }
+
+    /// Ends the job of a round, and returns its value unless it has failed or its partition was demoted.
+    fn finish_round_job<T>(
+        &mut self,
+        scope: &mut Scope<'_>,
+        owner: Owner,
+        result: ArchiveResult<T>,
+    ) -> Option<(&mut PartitionArchive, T)> {
+        self.job_count -= 1;
+        let result = result.inspect_err(|error| self.report_error(scope, error));
+        let archive = self.find_archive(owner)?;
+        archive.has_job = false;
+        if result.is_err() {
+            archive.next_attempt_at = scope.now + tuning::RETRY_DELAY;
+        }
+        Some((archive, result.ok()?))
+    }
+
+    pub fn handle_completion(
+        &mut self,
+        scope: &mut Scope<'_>,
+        ArchiveCompletion(outcome): ArchiveCompletion,
+    ) {
+        self.next_tick_at = self.next_tick_at.min(scope.now + tuning::COMPLETION_DELAY);
+        match outcome {
+            Outcome::Listed(owner, result) => match self.finish_round_job(scope, owner, result) {
+                Some((archive, Some(chain))) => {
+                    let (log_bytes, log_count) =
+                        (chain.logs.iter().map(|log| log.byte_count).sum(), chain.logs.len());
+                    let (generation, cursor) = (chain.snapshot.generation, chain.get_cursor());
+                    archive.upload = Some(Upload {
+                        generation,
+                        cursor,
+                        snapshot: Some(chain.snapshot),
+                        log_bytes,
+                        log_count,
+                        is_verified: false,
+                    });
+                }
+                Some((archive, None)) => archive.start_generation(scope, owner.partition),
+                None => {}
+            },
+            Outcome::LogUploaded(owner, result) => match self.finish_round_job(scope, owner, result) {
+                Some((PartitionArchive { upload: Some(upload), .. }, Ok(name))) => {
+                    upload.cursor = name.cursor;
+                    (upload.log_bytes, upload.log_count) =
+                        (upload.log_bytes + name.byte_count, upload.log_count + 1);
+                }
+                Some((archive, Err(gap))) => {
+                    archive.handle_gap(scope, owner.partition, gap);
+                    self.gap_count += 1;
+                }
+                _ => {}
+            },
+            Outcome::SnapshotOpened(owner, replica, Ok(opened)) => {
+                self.start_snapshot(scope, owner, replica, opened)
+            }
+            Outcome::SnapshotOpened(_, _, Err(error)) => {
+                self.snapshot_count -= 1;
+                scope.replicator.fail_store(error)
+            }
+            Outcome::PageUploaded(owner, upload, result) => self.finish_page(scope, owner, upload, result),
+            Outcome::SnapshotClosed => self.snapshot_count -= 1,
+            Outcome::Pruned(result) => {
+                self.is_pruning = false;
+                result.unwrap_or_else(|error| self.report_error(scope, &error));
+            }
+            Outcome::ProgressUploaded(result) => {
+                let interval_ms = self.policy.map_or(0, |policy| policy.interval_ms);
+                self.next_progress_at =
+                    scope.now + Duration::from_millis(interval_ms / tuning::PROGRESS_UPLOADS_PER_ROUND);
+                match result {
+                    Ok(_) if self.has_stored_progress => {}
+                    Ok(progress) => {
+                        self.progress.merge_marks(progress, 0);
+                        self.has_stored_progress = true;
+                    }
+                    Err(error) => {
+                        self.has_new_progress = true;
+                        self.report_error(scope, &error)
+                    }
+                }
+            }
+        }
+    }
+
+    fn start_snapshot(
+        &mut self,
+        scope: &mut Scope<'_>,
+        owner: Owner,
+        replica: ReplicaId,
+        (snapshot, write_time): (SnapshotId, WallTime),
+    ) {
+        let partition = owner.partition;
+        let Some(archive) = self.find_archive(owner) else { return scope.close_snapshot(snapshot) };
+        let generation = archive.find_continued_generation();
+        let Some(generation) =
+            generation.filter(|_| scope.replicator.get_snapshot_version(partition, replica).is_some())
+        else {
+            archive.next_snapshot_at = scope.now + tuning::RETRY_DELAY;
+            return scope.close_snapshot(snapshot);
+        };
+        let (directory, cursor) =
+            (scope.get_directory(partition), scope.replicator.get_applied_cursor(partition));
+        let time = write_time.max(scope.get_earliest_time());
+        self.idle_snapshots.push((
+            owner,
+            Box::new(SnapshotUpload::new((directory, generation), (replica, snapshot), cursor, time)),
+        ));
+    }
+
+    fn finish_page(
+        &mut self,
+        scope: &mut Scope<'_>,
+        owner: Owner,
+        upload: Box<SnapshotUpload>,
+        result: ArchiveResult<(usize, Option<SnapshotName>)>,
+    ) {
+        let page_bytes = result.as_ref().map_or(0, |(page_bytes, _)| *page_bytes);
+        let duration = Duration::from_secs_f64(page_bytes as f64 / tuning::SNAPSHOT_RATE);
+        self.next_page_at = self.next_page_at.max(scope.now) + duration;
+        // A snapshot stays valid after a demotion, so frequent changes of primary cannot prevent all of them.
+        let name = match result.inspect_err(|error| self.report_error(scope, error)) {
+            Ok((_, None)) => return self.idle_snapshots.push((owner, upload)),
+            result => result.ok().and_then(|(_, name)| name),
+        };
+        scope.close_snapshot(upload.snapshot);
+        let Some(archive) = self.find_archive(owner) else { return };
+        archive.next_snapshot_at = scope.now + tuning::RETRY_DELAY;
+        if let Some(upload) = &mut archive.upload
+            && name.is_some_and(|name| name.generation == upload.generation)
+        {
+            scope.host.count_event("server_archive_snapshot_written");
+            (upload.snapshot, upload.log_bytes, upload.log_count) = (name, 0, 0);
+        }
+    }
+}

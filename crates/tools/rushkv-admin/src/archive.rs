@@ -1,0 +1,173 @@
+//! `admin archive`: the continuous backup, and the restore to a point in time.
+
+use std::fmt::Write;
+
+use anyhow::ensure;
+use rushkv_backup::{
+    ArchiveOptions, ArchiveStatus, OpenEngine, RestoreOptions, RestoreSummary, TransferLimits,
+};
+use rushkv_cli_support::admin_client::AdminClient;
+use rushkv_cli_support::duration::parse_duration_ms;
+use rushkv_cli_support::output::write_output;
+use rushkv_cli_support::size::format_bytes;
+use rushkv_manager::admin::AdminRequest;
+use rushkv_types::WallTime;
+use rushkv_types::retention::ArchivePolicy;
+use tokio::task::JoinSet;
+
+use crate::latency::period::{format_time, parse_time, read_wall_clock};
+use crate::operations::print_reply;
+
+/// The number of partitions whose own ranges the status lists.
+const MAX_LISTED_PARTITIONS: usize = 10;
+
+/// The subcommands of `admin archive`.
+#[derive(clap::Subcommand)]
+pub enum ArchiveAction {
+    /// Makes the servers upload their log and snapshots to the location of their option --archive.
+    Enable {
+        /// How far back the archive can restore.
+        #[arg(long, value_name = "DURATION", default_value = "7d", value_parser = parse_duration_ms)]
+        retention: u64,
+        /// The time between two uploads of a partition's log.
+        #[arg(long, value_name = "DURATION", default_value = "10s", value_parser = parse_duration_ms)]
+        interval: u64,
+    },
+    /// Stops the uploads. The archive stays as it is.
+    Disable,
+    /// Shows the times that an archive can restore. No cluster is needed.
+    Status {
+        #[command(flatten)]
+        archive: ArchiveOptions,
+        #[command(flatten)]
+        limits: TransferLimits,
+    },
+    /// Shows, or performs, the replacement of keys by those that they were at an earlier time.
+    Restore {
+        /// The time, such as "2027-01-08 14:05:30" or 2027-01-08T12:05:30Z. The default is the end of the archive.
+        #[arg(long, value_parser = |text: &str| parse_time(text, read_wall_clock()).map_err(|error| error.to_string()))]
+        time: Option<WallTime>,
+        #[command(flatten)]
+        options: RestoreOptions,
+    },
+}
+
+/// Runs `admin archive`. `connect` is called only if `action` needs the cluster.
+pub async fn run_archive(
+    connect: impl FnOnce() -> anyhow::Result<AdminClient>,
+    action: ArchiveAction,
+    open_engine: OpenEngine,
+    is_json: bool,
+) -> anyhow::Result<()> {
+    let policy = match action {
+        ArchiveAction::Enable { retention, interval } => {
+            Some(ArchivePolicy { retention_ms: retention, interval_ms: interval })
+        }
+        ArchiveAction::Disable => None,
+        ArchiveAction::Status { archive, limits } => {
+            let status = rushkv_backup::inspect_archive(&archive, &limits)?;
+            return write_output(&if is_json {
+                serde_json::to_string(&status)?
+            } else {
+                format_status(&status)?
+            });
+        }
+        ArchiveAction::Restore { time, options } => {
+            let summary = rushkv_backup::restore_archive(&connect()?, &options, time, open_engine).await?;
+            return write_output(&if is_json {
+                serde_json::to_string(&summary)?
+            } else {
+                format_summary(&summary)
+            });
+        }
+    };
+    let client = connect()?;
+    if policy.is_some() {
+        check_server_options(&client).await?;
+    }
+    print_reply(&client.execute_request(&AdminRequest::SetArchive { policy }).await?, is_json)
+}
+
+/// Fails if a server that answers has no store for the archive.
+async fn check_server_options(client: &AdminClient) -> anyhow::Result<()> {
+    let mut queries = JoinSet::new();
+    for server in client.fetch_status().await?.servers.into_iter().filter(|server| server.state == "up") {
+        let pool = client.get_pool().clone();
+        queries.spawn(async move {
+            let reply = pool.execute_on_server(&server.address, &["INFO", "rushkv"]).await.ok()?;
+            str::from_utf8(reply.as_bytes()?).ok()?.contains("archive_stores:0").then_some(server.address)
+        });
+    }
+    let addresses: Vec<_> = queries.join_all().await.into_iter().flatten().collect();
+    ensure!(
+        addresses.is_empty(),
+        "these servers lack the option --archive: {}; nothing was changed",
+        addresses.join(", ")
+    );
+    Ok(())
+}
+
+fn format_instant(time: WallTime) -> String {
+    format_time(time, "%FT%T%.3f%:z")
+}
+
+fn format_ranges(ranges: &[(WallTime, WallTime)]) -> String {
+    let ranges: Vec<_> = ranges
+        .iter()
+        .map(|&(start, end)| format!("{} to {}", format_instant(start), format_instant(end)))
+        .collect();
+    if ranges.is_empty() { "nothing".to_owned() } else { ranges.join(", then a gap, then ") }
+}
+
+fn format_status(
+    ArchiveStatus { cluster, size_bytes, ranges, partitions }: &ArchiveStatus,
+) -> anyhow::Result<String> {
+    let mut text =
+        format!("cluster {cluster}: {} partitions, {}\n", partitions.len(), format_bytes(*size_bytes));
+    writeln!(text, "restorable: {}", format_ranges(ranges))?;
+    let find_end = |ranges: &[(WallTime, WallTime)]| ranges.last().map(|range| range.1);
+    if let Some(last) = partitions.iter().min_by_key(|partition| find_end(&partition.ranges))
+        && let Some(end) = find_end(&last.ranges)
+    {
+        writeln!(text, "lag: {} s, in partition {}", read_wall_clock().saturating_sub(end) / 1_000, last.id)?;
+    }
+    let incomplete: Vec<_> = partitions.iter().filter(|partition| partition.ranges.len() != 1).collect();
+    for partition in incomplete.iter().take(MAX_LISTED_PARTITIONS) {
+        writeln!(text, "partition {}: {}", partition.id, format_ranges(&partition.ranges))?;
+    }
+    if incomplete.len() > MAX_LISTED_PARTITIONS {
+        writeln!(
+            text,
+            "{} more partitions have a gap or no snapshot; --json lists all",
+            incomplete.len() - MAX_LISTED_PARTITIONS
+        )?;
+    }
+    Ok(text)
+}
+
+fn format_summary(summary: &RestoreSummary) -> String {
+    let RestoreSummary {
+        source_cluster,
+        partition_count,
+        resumed_count,
+        replaced_key_count,
+        restored_key_count,
+        ..
+    } = summary;
+    let (verb, advice) = if summary.is_applied {
+        ("replaced", "")
+    } else {
+        ("would replace", "\nnothing was changed; add --apply")
+    };
+    let resumption = match resumed_count {
+        0 => String::new(),
+        _ => format!(
+            "\nan interrupted run had completed {resumed_count} of these partitions, whose keys are not counted"
+        ),
+    };
+    format!(
+        "{verb} {replaced_key_count} keys by the {restored_key_count} keys that {partition_count} partitions of cluster \
+         {source_cluster} had at {}{resumption}{advice}",
+        format_instant(summary.time_ms)
+    )
+}

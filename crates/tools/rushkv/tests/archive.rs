@@ -1,0 +1,241 @@
+//! The continuous backup and its restores, with TLS and users, on a directory and on MinIO.
+
+mod common;
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::net::{TcpListener, TcpStream};
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Stdio};
+use std::time::UNIX_EPOCH;
+
+use anyhow::{Context, ensure};
+use common::secure_cluster::SecureCluster;
+use common::{ClusterSettings, TIMEOUT, create_memory_directory, wait_until};
+use serde_json::Value;
+
+const USER_COUNT: usize = 12;
+
+/// A MinIO server on loopback with the bucket `backups`.
+struct BucketServer {
+    process: Child,
+    credentials: PathBuf,
+}
+
+impl BucketServer {
+    fn start(directory: &Path) -> Self {
+        fs::create_dir_all(directory.join("data/backups")).unwrap();
+        let program = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../../.tools/minio/bin/minio");
+        let start_server = || {
+            let address = TcpListener::bind("127.0.0.1:0")?.local_addr()?;
+            let process = Command::new(&program)
+                .args(["server", "--quiet", "--address", &address.to_string(), "--certs-dir"])
+                .args([directory.join("certificates"), directory.join("data")])
+                .envs([("MINIO_ROOT_USER", "rushkv"), ("MINIO_ROOT_PASSWORD", "test-secret")])
+                .envs([("MINIO_UPDATE", "off"), ("MINIO_BROWSER", "off"), ("MINIO_CI_CD", "on")])
+                .stdout(Stdio::null())
+                .spawn()
+                .unwrap_or_else(|error| {
+                    panic!("cannot run {}: {error}; run scripts/setup --tests", program.display())
+                });
+            let mut server = Self { process, credentials: directory.join("credentials.toml") };
+            let keys = "access-key-id = 'rushkv'\nsecret-access-key = 'test-secret'\nregion = 'us-east-1'";
+            fs::write(&server.credentials, format!("{keys}\nendpoint = 'http://{address}'"))?;
+            // It exits if another process has taken the port meanwhile.
+            wait_until(TIMEOUT, || {
+                Ok(server.process.try_wait()?.is_some() || TcpStream::connect(address).map(|_| true)?)
+            })?;
+            ensure!(server.process.try_wait()?.is_none(), "MinIO has exited");
+            Ok(server)
+        };
+        wait_until(TIMEOUT, start_server).unwrap()
+    }
+}
+
+impl Drop for BucketServer {
+    fn drop(&mut self) {
+        _ = (self.process.kill(), self.process.wait());
+    }
+}
+
+/// Starts a cluster whose servers have the options `archive_options`, such as `archive=DIRECTORY`.
+fn start_archived_cluster(archive_options: &[String]) -> SecureCluster {
+    let extra_arguments = archive_options.iter().map(|option| format!("--server-option={option}")).collect();
+    let cluster = SecureCluster::start(ClusterSettings {
+        server_count: 3,
+        manager_count: 1,
+        partition_count: 4,
+        extra_arguments,
+    });
+    // These keys reach the archive through its snapshots.
+    write_users(&cluster, "first");
+    wait_until(TIMEOUT, || cluster.run_admin_line("verify")).unwrap();
+    cluster.run_admin_line("archive enable --interval 200ms").unwrap();
+    cluster
+}
+
+/// Changes a key of each type for each user, and deletes some members.
+fn write_users(cluster: &SecureCluster, value: &str) {
+    for user in (0..USER_COUNT).map(|index| format!("{{user:{index}}}")) {
+        for command in [
+            format!("SET {user}:name {value} PXAT 4000000000000"),
+            format!("HSET {user}:profile {value} 1 last {value}"),
+            format!("SADD {user}:friends {value} other"),
+            format!("SREM {user}:friends first"),
+            format!("ZINCRBY {user}:inbox 1.5 {value}"),
+            format!("RPUSH {user}:queue {value} {value}-end"),
+            format!("LPOP {user}:queue"),
+            format!("SET {user}:{value} 1"),
+        ] {
+            cluster.execute_line(&command);
+        }
+    }
+}
+
+/// Returns the contents of each key that [`write_users`] may have written.
+fn read_users(cluster: &SecureCluster) -> BTreeMap<String, String> {
+    let reads = [
+        "GET {}:name",
+        "PEXPIRETIME {}:name",
+        "HGETALL {}:profile",
+        "SMEMBERS {}:friends",
+        "LRANGE {}:queue 0 -1",
+    ];
+    let reads =
+        reads.into_iter().chain(["ZRANGE {}:inbox 0 -1 WITHSCORES", "MGET {}:first {}:second {}:third"]);
+    let commands = reads
+        .flat_map(|read| (0..USER_COUNT).map(move |index| read.replace("{}", &format!("{{user:{index}}}"))));
+    commands.map(|command| (command.clone(), format!("{:?}", cluster.execute_line(&command)))).collect()
+}
+
+/// Waits until the archive can restore a time after all earlier writes, and returns that time in RFC 3339.
+fn wait_for_archive(cluster: &SecureCluster, archive: &str) -> String {
+    let min_time = UNIX_EPOCH.elapsed().unwrap().as_millis() as u64 + 1;
+    let find_time = || {
+        let status: Value =
+            serde_json::from_str(&cluster.run_admin_line(&format!("archive status {archive} --json"))?)?;
+        ensure!(status["ranges"].as_array().is_some_and(|ranges| ranges.len() == 1), "{status}");
+        status["ranges"][0][1]
+            .as_u64()
+            .filter(|&time| time >= min_time)
+            .with_context(|| status.to_string())?;
+        let text = cluster.run_admin_line(&format!("archive status {archive}"))?;
+        let line = text.lines().find(|line| line.starts_with("restorable: ")).context("no range")?;
+        Ok(line.rsplit(' ').next().context("no time")?.to_owned())
+    };
+    wait_until(TIMEOUT, find_time).unwrap()
+}
+
+#[test]
+fn bucket_restores_a_hash_key_a_prefix_and_a_whole_cluster_to_a_time_before_a_failover() {
+    let directory = create_memory_directory();
+    let server = BucketServer::start(directory.path());
+    let options = [
+        "archive=s3://backups/main".to_owned(),
+        format!("archive-credentials={}", server.credentials.display()),
+    ];
+    let (mut cluster, archive) = (start_archived_cluster(&options), format!("--{}", options.join(" --")));
+    wait_for_archive(&cluster, &archive);
+    write_users(&cluster, "second");
+    let (earlier_state, time) = (read_users(&cluster), wait_for_archive(&cluster, &archive));
+    cluster.kill_nodes(&["server-0"]).unwrap();
+    write_users(&cluster, "third");
+    cluster.execute_line("DEL {user:3}:queue");
+    let mut expected = read_users(&cluster);
+    wait_for_archive(&cluster, &archive);
+
+    let restore = format!("archive restore {archive} --time {time}");
+    let preview = cluster.run_admin_line(&format!("{restore} --hash-key user:3")).unwrap();
+    assert!(preview.starts_with("would replace 7 keys by the 7 keys that 1 partitions"), "{preview}");
+    assert_eq!(read_users(&cluster), expected);
+    for (selection, pattern) in [("--hash-key user:3", "{user:3}"), ("--prefix {user:1", "{user:1")] {
+        cluster.run_admin_line(&format!("{restore} {selection} --apply")).unwrap();
+        expected.extend(earlier_state.clone().into_iter().filter(|(command, _)| command.contains(pattern)));
+        assert_eq!(read_users(&cluster), expected, "{selection}");
+    }
+    wait_for_archive(&cluster, &archive);
+    drop(cluster);
+
+    let target = SecureCluster::start(ClusterSettings {
+        server_count: 3,
+        manager_count: 1,
+        partition_count: 3,
+        extra_arguments: Vec::new(),
+    });
+    assert!(
+        target
+            .run_admin_line("archive enable")
+            .unwrap_err()
+            .to_string()
+            .contains("lack the option --archive")
+    );
+    for (time_option, expected) in [(String::new(), expected), (format!(" --time {time}"), earlier_state)] {
+        target.run_admin_line(&format!("archive restore {archive}{time_option} --apply")).unwrap();
+        assert_eq!(read_users(&target), expected, "{time_option}");
+    }
+    assert_eq!(target.execute_line("EXISTS rushkv:restore-progress").as_integer(), Some(0));
+}
+
+/// Returns the first object in the directory `kind` of partition 0.
+fn find_object(archive: &Path, kind: &str) -> PathBuf {
+    let mut clusters = archive.read_dir().unwrap().map(|entry| entry.unwrap().path());
+    let directory = clusters.find(|path| !path.ends_with("progress")).unwrap().join("00000").join(kind);
+    directory.read_dir().unwrap().map(|entry| entry.unwrap().path()).min().unwrap()
+}
+
+#[test]
+fn restore_refuses_a_damaged_archive_and_resumes_after_an_interruption() {
+    let directory = create_memory_directory();
+    let cluster = start_archived_cluster(&[format!("archive={}", directory.path().display())]);
+    let archive = format!("--archive={}", directory.path().display());
+    wait_for_archive(&cluster, &archive);
+    write_users(&cluster, "second");
+    let (earlier_state, time) = (read_users(&cluster), wait_for_archive(&cluster, &archive));
+    write_users(&cluster, "third");
+    let (later_state, restore) =
+        (read_users(&cluster), format!("archive restore {archive} --time {time} --apply"));
+    assert!(cluster.run_admin_line("changes disable").unwrap_err().to_string().contains("archive"));
+    wait_for_archive(&cluster, &archive);
+
+    for (kind, is_removed, expected) in [
+        ("pages", false, "wrong checksum"),
+        ("pages", true, "is missing"),
+        ("log", false, "wrong checksum"),
+        ("log", true, "cannot restore this time"),
+    ] {
+        let path = find_object(directory.path(), kind);
+        let bytes = fs::read(&path).unwrap();
+        if is_removed { fs::remove_file(&path) } else { fs::write(&path, &bytes[1..]) }.unwrap();
+        let message = cluster.run_admin_line(&restore).unwrap_err().to_string();
+        assert!(message.contains("nothing was restored") && message.contains(expected), "{message}");
+        fs::write(&path, bytes).unwrap();
+    }
+    assert_eq!(read_users(&cluster), later_state);
+
+    // The rate limit keeps the restore in its last partition, which has this key.
+    let mut keys = (0..).map(|index| format!("large:{index}"));
+    let key = keys
+        .find(|key| rushkv_types::get_partition(rushkv_types::compute_slot(key.as_bytes()), 4).0 == 3)
+        .unwrap();
+    cluster.execute_line(&format!("SET {key} {}", "v".repeat(7 << 20)));
+    cluster.run_admin_line(&restore.replace(" --apply", " --prefix {user --apply")).unwrap();
+    let time = wait_for_archive(&cluster, &archive);
+    write_users(&cluster, "third");
+    let restore = format!("archive restore {archive} --time {time} --apply");
+    let mut command = cluster.create_user_command("admin", "admin");
+    command
+        .args(restore.split(' '))
+        .args(["--parallelism=1", "--max-rate=64KiB", "--scratch-dir"])
+        .arg(cluster.directory.path());
+    let mut process = command.spawn().unwrap();
+    let require_progress = || {
+        ensure!(cluster.execute_line("HLEN rushkv:restore-progress").as_integer() == Some(3), "not finished");
+        Ok(())
+    };
+    wait_until(TIMEOUT, require_progress).unwrap();
+    process.kill().and_then(|()| process.wait()).unwrap();
+    let output = cluster.run_admin_line(&restore).unwrap();
+    assert!(output.contains("had completed 3 of these partitions"), "{output}");
+    assert_eq!(read_users(&cluster), earlier_state);
+    assert_eq!(cluster.execute_line(&format!("STRLEN {key}")).as_integer(), Some(7 << 20));
+}
