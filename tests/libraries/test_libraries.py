@@ -132,6 +132,27 @@ class LibraryTest(unittest.TestCase):
                 connection.script_flush()
         run_rounds(3)
 
+    def test_bullmq_loses_no_job_in_a_kill_and_a_freeze(self) -> None:
+        proxy = self.enterContext(self.cluster.run_proxy("--reply-timeout=15000"))
+        process = self.enterContext(
+            subprocess.Popen(
+                ["node", "bullmq.mjs", proxy.address],
+                stdin=subprocess.PIPE,
+                stdout=subprocess.PIPE,
+                text=True,
+            )
+        )
+        self.addCleanup(process.kill)
+        assert process.stdin is not None and process.stdout is not None
+        for keep_fault in [Node.keep_stopped, Node.keep_frozen]:
+            self.cluster.wait_until_healthy()
+            primary = self.cluster.fetch_primary("app")
+            print(file=process.stdin, flush=True)
+            self.assertEqual(process.stdout.readline(), "running\n")
+            with keep_fault(primary):
+                print(file=process.stdin, flush=True)
+                self.assertEqual(process.stdout.readline(), "done\n")
+
     def test_cluster_clients(self) -> None:
         seeds = [server.address.split(":") for server in self.cluster.servers]
         retry = Retry(ConstantBackoff(0.1), 100)

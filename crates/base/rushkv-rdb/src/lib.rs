@@ -38,6 +38,8 @@ pub enum Value<'a> {
     Set(Vec<Bytes<'a>>),
     /// The fields with their values.
     Hash(Vec<(Bytes<'a>, Bytes<'a>)>),
+    /// The fields with their values and their deadlines in Unix milliseconds. At least one has a deadline.
+    ExpiringHash(Vec<(Bytes<'a>, Bytes<'a>, Option<u64>)>),
     /// The members with their scores.
     SortedSet(Vec<(Bytes<'a>, f64)>),
     /// The entries, counters and groups.

@@ -50,6 +50,14 @@ impl PayloadWriter {
         Self::start_collection(value::HASH, field_count)
     }
 
+    /// Starts a hash in the encoding of Valkey 9. A field is two strings and a deadline.
+    pub fn start_expiring_hash(field_count: u64) -> Self {
+        Self {
+            version: value::FIRST_VALKEY_VERSION,
+            ..Self::start_collection(value::VALKEY_EXPIRING_HASH, field_count)
+        }
+    }
+
     /// Starts a sorted set. A member is a string and a score.
     pub fn start_sorted_set(member_count: u64) -> Self {
         Self::start_collection(value::SORTED_SET, member_count)
@@ -76,6 +84,11 @@ impl PayloadWriter {
     pub fn write_string(&mut self, string: &[u8]) {
         self.write_length(string.len() as u64);
         self.bytes.extend_from_slice(string);
+    }
+
+    /// Appends the deadline of a field.
+    pub fn write_deadline(&mut self, deadline: Option<u64>) {
+        self.bytes.extend(deadline.unwrap_or(u64::MAX).to_le_bytes());
     }
 
     /// Appends a score.

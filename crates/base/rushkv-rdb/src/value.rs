@@ -24,15 +24,14 @@ const LIST_OF_LISTPACKS: u8 = 18;
 const STREAM_2: u8 = 19;
 const SET_LISTPACK: u8 = 20;
 pub(crate) const STREAM_3: u8 = 21;
-const VALKEY_EXPIRING_HASH: u8 = 22;
+pub(crate) const VALKEY_EXPIRING_HASH: u8 = 22;
 const REDIS_EXPIRING_HASH: u8 = 24;
 const REDIS_EXPIRING_HASH_LISTPACK: u8 = 25;
 pub(crate) const REDIS_STREAM_4: u8 = 26;
 pub(crate) const REDIS_STREAM_5: u8 = 27;
 const REDIS_ARRAY: u8 = 28;
 
-const FIRST_VALKEY_VERSION: u16 = 80;
-const EXPIRING_HASH: Value<'_> = Value::Unsupported("hash with expiring fields");
+pub(crate) const FIRST_VALKEY_VERSION: u16 = 80;
 const INVALID_SCORE: Error = Error::Malformed("a score is not a number");
 
 impl<'a> Reader<'a> {
@@ -62,14 +61,18 @@ impl<'a> Reader<'a> {
             MODULE => self.skip_module_data().map(|()| Value::Unsupported("module value"))?,
             STREAM_1 | STREAM_2 | STREAM_3 => self.read_stream(type_number)?,
             REDIS_STREAM_4 | REDIS_STREAM_5 if !is_valkey => self.read_stream(type_number)?,
-            VALKEY_EXPIRING_HASH if is_valkey => build_hash(
-                self.read_counted(|reader| Ok((reader.read_field()?, reader.input.read_signed(8)? >= 0)))?,
-            ),
+            VALKEY_EXPIRING_HASH if is_valkey => build_hash(self.read_counted(|reader| {
+                Ok((reader.read_field()?, u64::try_from(reader.input.read_signed(8)?).ok()))
+            })?),
             REDIS_EXPIRING_HASH if !is_valkey => {
-                self.skip_bytes(8)?;
+                let earliest_deadline = u64::from_le_bytes(self.input.read_array()?);
                 build_hash(self.read_counted(|reader| {
-                    let has_deadline = reader.input.read_length()? != 0;
-                    Ok((reader.read_field()?, has_deadline))
+                    // It is 0 without a deadline, and otherwise 1 more than the distance from the earliest.
+                    let distance = (reader.input.read_length()? as u64).checked_sub(1);
+                    Ok((
+                        reader.read_field()?,
+                        distance.map(|distance| earliest_deadline.saturating_add(distance)),
+                    ))
                 })?)
             }
             REDIS_EXPIRING_HASH_LISTPACK if !is_valkey => self.read_expiring_listpack()?,
@@ -99,7 +102,12 @@ impl<'a> Reader<'a> {
         while let Some(name) = items.next() {
             let rest = items.next().zip(items.next());
             let (value, deadline) = rest.ok_or(Error::Malformed("a field has no value or deadline"))?;
-            fields.push(((name, value), *deadline != *b"0"));
+            let deadline = str::from_utf8(&deadline).ok().and_then(|text| text.parse().ok());
+            fields.push((
+                (name, value),
+                Some(deadline.ok_or(Error::Malformed("a deadline is not a number"))?)
+                    .filter(|&time| time > 0),
+            ));
         }
         Ok(build_hash(fields))
     }
@@ -183,12 +191,17 @@ impl<'a> Reader<'a> {
     }
 }
 
-/// Builds a hash from fields that each say whether they have a deadline. The encoding outlives the last deadline.
-fn build_hash<'a>(fields: Vec<((Bytes<'a>, Bytes<'a>), bool)>) -> Value<'a> {
-    if fields.iter().any(|(_, has_deadline)| *has_deadline) {
-        return EXPIRING_HASH;
+type Field<'a> = (Bytes<'a>, Bytes<'a>);
+
+/// Builds a hash from fields with their deadlines. The encoding outlives the last deadline.
+fn build_hash(fields: Vec<(Field<'_>, Option<u64>)>) -> Value<'_> {
+    if fields.iter().all(|(_, deadline)| deadline.is_none()) {
+        return Value::Hash(fields.into_iter().map(|(field, _)| field).collect());
     }
-    Value::Hash(fields.into_iter().map(|(field, _)| field).collect())
+    let convert_field = |((name, value), deadline): (_, Option<u64>)| {
+        (name, value, deadline.map(|time| time.min(i64::MAX as u64)))
+    };
+    Value::ExpiringHash(fields.into_iter().map(convert_field).collect())
 }
 
 fn parse_score(text: Bytes<'_>) -> Result<f64> {

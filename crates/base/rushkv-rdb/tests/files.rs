@@ -53,12 +53,20 @@ fn reads_the_encodings_of_each_server() {
         ("set", Value::Set(vec![to_bytes("a")])),
         ("hash", Value::Hash(vec![(to_bytes("a"), to_bytes("1"))])),
         ("scores", Value::SortedSet(vec![(to_bytes("a"), f64::NEG_INFINITY), (to_bytes("b"), 1.5)])),
-        ("small-expiring", Value::Unsupported("hash with expiring fields")),
-        ("large-expiring", Value::Unsupported("hash with expiring fields")),
     ];
     for (index, file) in FILES.into_iter().enumerate() {
         let entries = read_entries(file).unwrap();
-        assert_eq!(entries.len(), expected_values.len() + 1);
+        assert_eq!(entries.len(), expected_values.len() + 3);
+        for key in ["small-expiring", "large-expiring"].into_iter().filter(|_| index > 0) {
+            let Value::ExpiringHash(fields) = &entries[key.as_bytes()].value else {
+                panic!("{key} has no deadline")
+            };
+            assert_eq!(
+                fields.iter().filter_map(|field| field.2).collect::<Vec<_>>(),
+                [4_102_444_800_123],
+                "{key}"
+            );
+        }
         match &entries[&b"stream"[..]].value {
             Value::Stream(stream) => {
                 let ids = ["1-1", "2-1"].map(str::to_owned);
@@ -77,8 +85,7 @@ fn reads_the_encodings_of_each_server() {
                 (1, &Value::Unsupported("stream with entries that XNACK has released"))
             ),
         }
-        for (key, value) in expected_values.iter().filter(|(key, _)| index > 0 || !key.ends_with("expiring"))
-        {
+        for (key, value) in &expected_values {
             let expires_at = (*key == "text").then_some(4_102_444_800_123);
             assert_eq!(
                 entries[key.as_bytes()],

@@ -9,6 +9,7 @@ use serde::ser::SerializeMap;
 
 use crate::collection::{Member, decode_member_element};
 use crate::export::MEMBER_ELEMENTS;
+use crate::field_deadlines::{decode_deadline, decode_deadline_element};
 use crate::mutation::{Change, DecodeError, decode_mutations};
 use crate::stream::changes::{StreamChanges, decode_stream_changes};
 use crate::view::{Header, Keyspace, ObjectType};
@@ -94,7 +95,14 @@ pub enum Contents {
         value: ByteString,
     },
     /// Fields with their values.
-    Hash(MemberChanges<(ByteString, ByteString), ByteString>),
+    Hash {
+        /// The changes of the fields.
+        #[serde(flatten)]
+        fields: MemberChanges<(ByteString, ByteString), ByteString>,
+        /// The fields whose deadline has changed, with that in Unix milliseconds. Other fields keep theirs.
+        #[serde(skip_serializing_if = "Vec::is_empty")]
+        deadlines: Vec<(ByteString, Option<WallTime>)>,
+    },
     /// Members.
     Set(MemberChanges<ByteString, ByteString>),
     /// Members with their scores.
@@ -171,9 +179,14 @@ impl<'a> KeyEffect<'a> {
         let length = header.member_count;
         let contents = match header.object_type {
             ObjectType::String => Contents::String { value: header.value.into() },
-            ObjectType::Hash => Contents::Hash(
-                self.decode_named_members(length, |field| (field.name.into(), field.value.into()))?,
-            ),
+            ObjectType::Hash => Contents::Hash {
+                fields: self.decode_named_members(length, |field| (field.name.into(), field.value.into()))?,
+                deadlines: (self.elements.iter())
+                    .filter_map(|(element, value)| {
+                        Some((decode_deadline_element(element)?.into(), value.and_then(decode_deadline)))
+                    })
+                    .collect(),
+            },
             ObjectType::Set => Contents::Set(self.decode_named_members(length, |member| member.name.into())?),
             ObjectType::SortedSet => Contents::SortedSet(
                 self.decode_named_members(length, |member| (member.name.into(), Score(member.get_score())))?,

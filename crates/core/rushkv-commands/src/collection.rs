@@ -214,13 +214,13 @@ impl<'a> Context<'a> {
     /// Writes the header of `collection` after a change of its members, or deletes it if none is left.
     #[inline]
     pub(crate) fn save_collection(&mut self, collection: &Collection<'_>, member_count: u64) {
-        let &Collection { key, object_type, expires_at, .. } = collection;
+        let &Collection { key, object_type, expires_at, header_value: value, .. } = collection;
         if member_count == 0 {
             self.mutations.push_change(key, Change::DeleteHeader);
         } else {
             self.put_header(
                 key,
-                Header { object_type, expires_at, version: Version::NONE, member_count, value: &[] },
+                Header { object_type, expires_at, version: Version::NONE, member_count, value },
             );
         }
     }

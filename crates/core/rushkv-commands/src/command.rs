@@ -98,10 +98,10 @@ impl<'a> Command<'a> {
     #[inline]
     pub fn may_start_ttl(&self) -> bool {
         match self.spec.name {
-            "set" | "getex" => self.arguments[2..]
+            "set" | "getex" | "hsetex" | "hgetex" => self.arguments[2..]
                 .iter()
                 .any(|argument| argument.eq_ignore_ascii_case(b"ex") || argument.eq_ignore_ascii_case(b"px")),
-            "setex" | "psetex" | "expire" | "pexpire" | "rkv.once" => true,
+            "setex" | "psetex" | "expire" | "pexpire" | "hexpire" | "hpexpire" | "rkv.once" => true,
             "restore" => self.arguments[2] != b"0",
             _ => self.spec.is_script || self.get_inner_command().is_some_and(|inner| inner.may_start_ttl()),
         }
@@ -110,7 +110,7 @@ impl<'a> Command<'a> {
     /// Returns true if the command may report the time that remains until a deadline.
     #[inline]
     pub fn may_report_ttl(&self) -> bool {
-        matches!(self.spec.name, "ttl" | "pttl") || self.spec.is_script
+        matches!(self.spec.name, "ttl" | "pttl" | "httl" | "hpttl") || self.get_script_command().is_some()
     }
 
     /// Returns the keys, with repetitions. If a key count in the arguments is invalid, the keys that it counts
@@ -178,6 +178,9 @@ impl<'a> Command<'a> {
         let command = match_command(inner_arguments)?;
         let inner = command.spec;
         let is_allowed = match inner.keys {
+            _ if self.spec.name.starts_with("rkv.inslot") => {
+                inner.is_script && inner.is_write() == self.is_write()
+            }
             KeyPositions::None => false,
             KeyPositions::Wrapper => (self.spec.name, inner.name) == ("rkv.once", "rkv.ifversion"),
             // The server would replace each `$`, so a retry would be a different command.

@@ -10,7 +10,7 @@ use crate::command::Command;
 use crate::error::{Failure, Result, WRONG_TYPE, fail_with, refuse_with};
 use crate::execute::RequestOptions;
 use crate::mutation::{Change, MutationBuffer};
-use crate::scripting::KeyScope;
+use crate::scripting::{KeyScope, ScriptSlot};
 use crate::view::{Header, Key, ObjectType, View};
 
 /// The maximum size of the reply to one request.
@@ -62,6 +62,7 @@ pub(crate) struct Context<'a> {
     pub(crate) is_nested: bool,
     /// Receives the keys that a script uses.
     pub(crate) key_scope: Option<&'a KeyScope>,
+    pub(crate) script_slot: ScriptSlot,
 }
 
 impl<'a> Context<'a> {
@@ -78,10 +79,11 @@ impl<'a> Context<'a> {
     ///
     /// An expired key is only treated as absent by a read, and only if partition time has passed its deadline.
     /// Otherwise it has to be deleted first: that logs the time, and removes elements that a write would revive.
+    /// Expired fields are always deleted first.
     #[inline]
     pub(crate) fn get_header(&self, key: &[u8]) -> Result<Option<Header<'a>>> {
         match self.view.get_header(Key::from_user(key))? {
-            Some(header) if self.environment.has_passed(header.expires_at)? => {
+            Some(header) if self.environment.has_passed(header.get_next_deadline())? => {
                 let is_absent = !self.is_write && header.is_expired(self.environment.partition_time);
                 if is_absent { Ok(None) } else { Err(Failure::ExpiredKey) }
             }

@@ -16,18 +16,23 @@ use crate::command::Command;
 use crate::containment::contain_panic;
 use crate::context::{Context, Environment};
 use crate::error::{CommandError, Failure, PANIC_ERROR, Result};
+use crate::field_deadlines::purge_expired_fields;
 use crate::handlers::blocking::BlockingMode;
 use crate::mutation::MutationBuffer;
 use crate::once::{Admission, SessionSlot};
 use crate::overlay::{EmptyView, Overlay};
 use crate::owned_request::SharedBuffer;
 use crate::pop_records::PARTITION_RECORD_KEY;
-use crate::scripting::ScriptAccess;
+use crate::scripting::{ScriptAccess, ScriptSlot};
 use crate::view::{Key, Miss, View};
 
 /// A command with more arguments announces their cost, because filling a new collection reads nothing.
 const MAX_UNCHARGED_ARGUMENTS: usize = 16;
 const WORK_UNITS_PER_ARGUMENT: u64 = 2;
+
+const TOO_MANY_EXPIRED_FIELDS: CommandError = CommandError::new_refusal(
+    "ERR more fields have expired than one request can delete; repeat a read of the hash alone",
+);
 
 /// A condition of a transaction: `key` has not been written since it was watched.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -384,12 +389,19 @@ impl<'a> Execution<'a> {
         let view = self.overlay.get_base();
         let last_version = match view.get_header(key)? {
             Some(header)
-                if !self.environment.has_passed(header.expires_at).map_err(|_| Abort::DoubtfulTime)? =>
+                if !self
+                    .environment
+                    .has_passed(header.get_next_deadline())
+                    .map_err(|_| Abort::DoubtfulTime)? =>
             {
                 return Ok(header.version == watch.key_version);
             }
             Some(header) => {
                 self.delete_if_expired(key)?;
+                if !header.is_expired(self.environment.now) {
+                    // A field has expired, which is a change.
+                    return Ok(false);
+                }
                 // The log version of a write that precedes the current offset is unknown.
                 let log_version = header.version.0.checked_sub(self.environment.version_offset);
                 log_version.filter(|&version| version > 0).map_or(Version::MAX, Version)
@@ -404,11 +416,18 @@ impl<'a> Execution<'a> {
         if command.arguments.len() > MAX_UNCHARGED_ARGUMENTS {
             self.overlay.charge_work(WORK_UNITS_PER_ARGUMENT * command.arguments.len() as u64)?;
         }
+        let mut has_deleted_expired_data = false;
         loop {
             let (reply_length, mutation_offset) = (self.reply.buffer.len(), self.mutations.mark_offset());
             let Err(failure) = self.run_handler(command, is_nested) else { return Ok(()) };
             self.reply.buffer.truncate(reply_length);
             self.mutations.truncate(mutation_offset);
+            let failure = match failure {
+                // Outside a transaction or script the deletions remain, so repetitions finish them.
+                Failure::ExpiredKey if has_deleted_expired_data => Failure::Error(TOO_MANY_EXPIRED_FIELDS),
+                failure => failure,
+            };
+            has_deleted_expired_data = true;
             match failure {
                 Failure::Error(error) if error.is_refusal && is_nested => return Err(Abort::Refused(error)),
                 Failure::Error(error) => {
@@ -439,6 +458,7 @@ impl<'a> Execution<'a> {
             is_write: command.is_write(),
             is_nested,
             key_scope: None,
+            script_slot: ScriptSlot::None,
         };
         context.run_handler(command)?;
         context.check_output_size()
@@ -480,12 +500,16 @@ impl<'a> Execution<'a> {
     }
 
     fn delete_if_expired(&mut self, key: Key<'_>) -> std::result::Result<(), Miss> {
-        if let Some(header) =
-            self.overlay.get_header(key)?.filter(|header| header.is_expired(self.environment.now))
-        {
-            self.mutations.push_key_deletion(key, &header);
-            self.overlay.absorb_mutations(self.mutations)?;
+        match self.overlay.get_header(key)? {
+            Some(header) if header.is_expired(self.environment.now) => {
+                self.mutations.push_key_deletion(key, &header)
+            }
+            Some(header) => {
+                purge_expired_fields((&self.overlay, key), header, &self.environment, self.mutations)?
+            }
+            None => {}
         }
+        self.overlay.absorb_mutations(self.mutations)?;
         Ok(())
     }
 

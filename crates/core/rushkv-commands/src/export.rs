@@ -4,6 +4,7 @@
 //! |---|---|
 //! | string | `SET`, with `PXAT` if it expires |
 //! | collection | any number of `HSET`, `SADD`, `ZADD` or `RPUSH`, then `PEXPIREAT` if it expires |
+//! | deadline of a field | `HPEXPIREAT`, after all fields |
 //! | stream | those of [`crate::stream::export`], then `PEXPIREAT` if it expires |
 //!
 //! The expiry of a collection comes last, so that it cannot remove only the first members during a replay.
@@ -11,6 +12,7 @@
 use rushkv_resp::encode_request;
 
 use crate::collection::{MEMBERS_START, SCORES_START, decode_member_element};
+use crate::field_deadlines::{INDEX_START, decode_deadline, decode_deadline_element};
 use crate::stream::export::{export_counters, export_deletions, export_elements};
 use crate::{DecodeError, Header, ObjectType};
 
@@ -26,6 +28,8 @@ pub const EXPORT_COMMAND_NAMES: &[&str] = &[
     "hdel",
     "srem",
     "zrem",
+    "hpexpireat",
+    "hpersist",
     "xadd",
     "xsetid",
     "xgroup",
@@ -37,7 +41,12 @@ pub const EXPORT_COMMAND_NAMES: &[&str] = &[
 /// The range of the elements that hold each member of a collection once.
 pub const MEMBER_ELEMENTS: std::ops::Range<&[u8]> = MEMBERS_START..SCORES_START;
 
-/// Appends the command that adds `elements`, which are (name, value) pairs in [`MEMBER_ELEMENTS`], to `key`.
+/// Returns the range of the elements that an export of a collection of `object_type` reads.
+pub fn get_exported_elements(object_type: ObjectType) -> std::ops::Range<&'static [u8]> {
+    if object_type == ObjectType::Hash { MEMBERS_START..INDEX_START } else { MEMBER_ELEMENTS }
+}
+
+/// Appends the commands that add `elements`, which are sorted (name, value) pairs in [`get_exported_elements`], to `key`.
 pub fn export_members(
     output: &mut Vec<u8>,
     key: &[u8],
@@ -46,6 +55,22 @@ pub fn export_members(
 ) -> Result<(), DecodeError> {
     if object_type == ObjectType::Stream {
         return export_elements(output, key, elements);
+    }
+    let (elements, deadlines) =
+        elements.split_at(elements.partition_point(|(element, _)| **element < *SCORES_START));
+    if !deadlines.is_empty() {
+        if !elements.is_empty() {
+            export_members(output, key, object_type, elements)?;
+        }
+        return deadlines.iter().try_for_each(|(element, value)| {
+            let (field, deadline) =
+                decode_deadline_element(element).zip(decode_deadline(value)).ok_or(DecodeError)?;
+            encode_request(
+                output,
+                &[b"HPEXPIREAT", key, deadline.to_string().as_bytes(), b"FIELDS", b"1", field],
+            );
+            Ok(())
+        });
     }
     let members = elements.iter().map(|(element, value)| decode_member_element(element, value));
     let members = members.collect::<Option<Vec<_>>>().ok_or(DecodeError)?;
@@ -82,7 +107,7 @@ pub fn export_header(output: &mut Vec<u8>, key: &[u8], header: &Header<'_>) {
     }
 }
 
-/// Appends the command that deletes `elements`, which are in [`MEMBER_ELEMENTS`], from `key`. A list has none, because
+/// Appends the command that deletes `elements`, which are sorted and in [`get_exported_elements`], from `key`. A list has none, because
 /// the index of an element depends on the rest of the list.
 pub fn export_member_deletions(
     output: &mut Vec<u8>,
@@ -97,6 +122,17 @@ pub fn export_member_deletions(
         ObjectType::Set => b"SREM",
         ObjectType::SortedSet => b"ZREM",
     };
+    let (elements, deadlines) =
+        elements.split_at(elements.partition_point(|&element| element < SCORES_START));
+    for element in deadlines {
+        encode_request(
+            output,
+            &[b"HPERSIST", key, b"FIELDS", b"1", decode_deadline_element(element).ok_or(DecodeError)?],
+        );
+    }
+    if elements.is_empty() {
+        return Ok(());
+    }
     let members = elements.iter().map(|element| Some(decode_member_element(element, &[])?.name));
     let members = members.collect::<Option<Vec<_>>>().ok_or(DecodeError)?;
     encode_request(output, &[&[name, key], &members[..]].concat());

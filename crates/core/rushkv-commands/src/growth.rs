@@ -17,6 +17,8 @@ const SHRINKING_COMMANDS: &[&str] = &[
     "getdel",
     "getex",
     "hdel",
+    "hgetdel",
+    "hpersist",
     "lmpop",
     "lpop",
     "lrem",

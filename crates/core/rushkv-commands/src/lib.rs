@@ -22,6 +22,7 @@ mod decimal;
 mod error;
 mod execute;
 mod export;
+mod field_deadlines;
 mod glob;
 mod growth;
 mod handlers;
@@ -52,6 +53,7 @@ pub use execute::{
 };
 pub use export::{
     EXPORT_COMMAND_NAMES, MEMBER_ELEMENTS, export_header, export_member_deletions, export_members,
+    get_exported_elements,
 };
 pub use glob::{match_glob, match_glob_until};
 pub use handlers::blocking::{BlockingCondition, BlockingMode};

@@ -19,6 +19,8 @@ const TAG_DELETE_HEADER: u8 = 2;
 const TAG_PUT_ELEMENT: u8 = 3;
 const TAG_DELETE_ELEMENT: u8 = 4;
 const TAG_CLEAR_ELEMENTS: u8 = 5;
+/// The type byte of a hash whose header has a value. It exists from feature version 1 on.
+const EXPIRING_HASH: u8 = 6;
 const FLAG_HIDDEN: u8 = 0x40;
 const FLAG_REPEATED_KEY: u8 = 0x80;
 /// The engine stores the name with each element. So that the limits on the size of a write also bound its stored size, a
@@ -71,12 +73,13 @@ impl<'a> Header<'a> {
     /// Appends the encoded header to `output`.
     #[inline]
     pub fn encode_into(&self, output: &mut Vec<u8>) {
-        output.push(self.object_type as u8);
+        let is_expiring_hash = self.object_type == ObjectType::Hash && !self.value.is_empty();
+        output.push(if is_expiring_hash { EXPIRING_HASH } else { self.object_type as u8 });
         write_varint(output, self.expires_at.map_or(0, |expires_at| expires_at.saturating_add(1)));
         write_varint(output, self.version.0);
         match self.object_type {
             ObjectType::String => write_bytes(output, self.value),
-            ObjectType::List | ObjectType::Stream => {
+            _ if is_expiring_hash || matches!(self.object_type, ObjectType::List | ObjectType::Stream) => {
                 write_varint(output, self.member_count);
                 write_bytes(output, self.value);
             }
@@ -250,12 +253,14 @@ fn read_mutation<'a>(
 
 #[inline]
 fn read_header<'a>(input: &mut &'a [u8]) -> Option<Header<'a>> {
-    let object_type = ObjectType::from_byte(*input.split_off_first()?)?;
+    let type_byte = *input.split_off_first()?;
+    let object_type =
+        if type_byte == EXPIRING_HASH { ObjectType::Hash } else { ObjectType::from_byte(type_byte)? };
     let expires_at = read_varint(input)?.checked_sub(1);
     let version = Version(read_varint(input)?);
     let (member_count, value) = match object_type {
         ObjectType::String => (0, read_bytes(input)?),
-        ObjectType::List | ObjectType::Stream => (read_varint(input)?, read_bytes(input)?),
+        _ if type_byte >= ObjectType::List as u8 => (read_varint(input)?, read_bytes(input)?),
         _ => (read_varint(input)?, &[][..]),
     };
     Some(Header { object_type, expires_at, version, member_count, value })

@@ -4,8 +4,8 @@
 
 use crate::handlers::streams::{claims, entries, groups, information, reads};
 use crate::handlers::{
-    algebra, blocking, dump, expiry, hashes, keyless, keys, lists, ranges, sampling, sets, sorted_sets,
-    strings, versions,
+    algebra, bitmaps, blocking, dump, expiry, field_expiry, hashes, hyperloglog, keyless, keys, lists,
+    ranges, sampling, sets, sorted_sets, strings, versions,
 };
 use crate::spec::MemberPositions::{AfterKey, At, FieldValuePairs, ScoreMemberPairs};
 use crate::spec::{Access, CommandSpec, Handler, KeyPositions, MemberPositions, Subcommand, TimeoutPosition};
@@ -182,7 +182,37 @@ const DEFINITIONS: &[CommandSpec] = &[
     define_read("rkv.xawait", -4, reads::execute_xawait).with_streams(),
     define_read("rkv.xlastid", -2, reads::execute_xlastid),
     define_write("rkv.xrestore", -6, groups::execute_xrestore),
+    // Deadlines of fields.
+    define_write("hexpire", -6, field_expiry::execute_hexpire),
+    define_write("hpexpire", -6, field_expiry::execute_hpexpire),
+    define_write("hexpireat", -6, field_expiry::execute_hexpireat),
+    define_write("hpexpireat", -6, field_expiry::execute_hpexpireat),
+    define_read("httl", -5, field_expiry::execute_httl),
+    define_read("hpttl", -5, field_expiry::execute_hpttl),
+    define_read("hexpiretime", -5, field_expiry::execute_hexpiretime),
+    define_read("hpexpiretime", -5, field_expiry::execute_hpexpiretime),
+    define_write("hpersist", -5, field_expiry::execute_hpersist),
+    define_write("hgetex", -5, field_expiry::execute_hgetex),
+    define_write("hsetex", -6, field_expiry::execute_hsetex),
+    define_write("hgetdel", -5, field_expiry::execute_hgetdel),
+    // Bitmaps and HyperLogLog.
+    define_read("getbit", 3, bitmaps::execute_getbit),
+    define_write("setbit", 4, bitmaps::execute_setbit),
+    define_read("bitcount", -2, bitmaps::execute_bitcount),
+    define_read("bitpos", -3, bitmaps::execute_bitpos),
+    define_write("bitop", -4, bitmaps::execute_bitop).with_keys(KeyPositions::Range {
+        first: 2,
+        last: -1,
+        step: 1,
+    }),
+    define_write("bitfield", -2, bitmaps::execute_bitfield),
+    define_read("bitfield_ro", -2, bitmaps::execute_bitfield_ro),
+    define_write("pfadd", -2, hyperloglog::execute_pfadd),
+    define_read("pfcount", -2, hyperloglog::execute_pfcount).with_keys(ALL_KEYS),
+    define_write("pfmerge", -2, hyperloglog::execute_pfmerge).with_keys(ALL_KEYS),
     // Scripts.
+    define_write("rkv.inslot", -6, scripting::execute_inslot).with_keys(KeyPositions::Wrapper),
+    define_read("rkv.inslot_ro", -6, scripting::execute_inslot).with_keys(KeyPositions::Wrapper),
     define_write("eval", -3, scripting::execute_eval).with_script(),
     define_write("evalsha", -3, scripting::execute_evalsha).with_script(),
     define_read("eval_ro", -3, scripting::execute_eval_ro).with_script(),
@@ -298,7 +328,7 @@ impl CommandSpec {
 pub const COMMAND_COUNT: usize = DEFINITIONS.len();
 
 const BUCKET_COUNT: usize = 1024;
-const EMPTY_BUCKET: u8 = u8::MAX;
+const EMPTY_BUCKET: u16 = u16::MAX;
 const MAX_NAME_BYTES: usize = 32;
 
 static COMMANDS: [CommandSpec; COMMAND_COUNT] = {
@@ -311,7 +341,7 @@ static COMMANDS: [CommandSpec; COMMAND_COUNT] = {
     commands
 };
 
-static BUCKETS: [u8; BUCKET_COUNT] = {
+static BUCKETS: [u16; BUCKET_COUNT] = {
     assert!(COMMAND_COUNT < EMPTY_BUCKET as usize);
     let mut buckets = [EMPTY_BUCKET; BUCKET_COUNT];
     let mut index = 0;
@@ -321,7 +351,7 @@ static BUCKETS: [u8; BUCKET_COUNT] = {
         while buckets[bucket] != EMPTY_BUCKET {
             bucket = (bucket + 1) % BUCKET_COUNT;
         }
-        buckets[bucket] = index as u8;
+        buckets[bucket] = index as u16;
         index += 1;
     }
     buckets

@@ -8,13 +8,12 @@ use crate::error::CommandError;
 /// The commands that only their scripts can call.
 const COMMAND_NAMES: &str = "\
     arcount ardel ardelrange arget argetrange argrep arinfo arinsert arlastitems arlen armget armset arnext arop \
-    arring arscan arseek arset asking bitcount bitfield bitfield_ro bitop bitpos cluster clusterscan commandlog \
-    dbsize delex digest flushall flushdb geoadd geodist geohash geopos georadius georadius_ro georadiusbymember \
-    georadiusbymember_ro geosearch geosearchstore getbit hexpire hexpireat hexpiretime hgetdel hgetex hpersist \
-    hpexpire hpexpireat hpexpiretime hpttl hsetex httl increx info keys lastsave lcs lolwut migrate move msetex \
-    object pfadd pfcount pfdebug pfmerge pfselftest publish pubsub randomkey readonly readwrite restore-asking scan \
-    setbit slowlog sort sort_ro spublish swapdb trimslots vadd vcard vdim vemb vgetattr vinfo vismember vlinks \
-    vrandmember vrange vrem vsetattr vsim wait waitaof xackdel xcfgset xdelex xidmprecord xnack";
+    arring arscan arseek arset asking cluster clusterscan commandlog dbsize delex digest flushall flushdb geoadd \
+    geodist geohash geopos georadius georadius_ro georadiusbymember georadiusbymember_ro geosearch geosearchstore \
+    increx info keys lastsave lcs lolwut migrate move msetex object pfdebug pfselftest publish pubsub randomkey \
+    readonly readwrite restore-asking scan slowlog sort sort_ro spublish swapdb trimslots vadd vcard vdim vemb \
+    vgetattr vinfo vismember vlinks vrandmember vrange vrem vsetattr vsim wait waitaof xackdel xcfgset xdelex \
+    xidmprecord xnack";
 
 /// The size of the longest string that they store.
 pub(crate) const MAX_REDIS_VALUE_BYTES: usize = 512 << 20;

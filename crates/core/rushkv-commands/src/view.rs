@@ -92,7 +92,8 @@ pub struct Header<'a> {
     pub version: Version,
     /// The number of fields, members or items of a collection, or of elements of a stream, at least 1. It is 0 for a string.
     pub member_count: u64,
-    /// The value of a string. For a list it holds the range of its elements, and for a stream its counters. Otherwise it is empty.
+    /// The value of a string. For a list it holds the range of its elements, for a stream its counters, and for a
+    /// hash the range of its fields' deadlines, if any. Otherwise it is empty.
     pub value: &'a [u8],
 }
 
@@ -100,13 +101,15 @@ impl Header<'_> {
     /// Returns true if the key is expired at `time`.
     #[inline]
     pub fn is_expired(&self, time: WallTime) -> bool {
-        self.expires_at.is_some_and(|expires_at| expires_at <= time)
+        self.get_deadline().is_some_and(|deadline| deadline <= time)
     }
 
     /// Returns the number of elements.
     #[inline]
     pub fn get_element_count(&self) -> u64 {
+        let deadline_count = self.get_field_deadlines().map_or(0, |summary| summary.field_count);
         self.member_count.saturating_mul(if self.object_type == ObjectType::SortedSet { 2 } else { 1 })
+            + 2 * deadline_count
     }
 }
 

@@ -162,7 +162,10 @@ pub fn has_changed_key<'a>(
     for (name, version) in keys {
         let key = Key::from_user(name);
         match view.get_header(key) {
-            Ok(Some(header)) if header.version > version || header.is_expired(latest_time) => {
+            Ok(Some(header))
+                if header.version > version
+                    || header.get_next_deadline().is_some_and(|time| time <= latest_time) =>
+            {
                 return Ok(true);
             }
             Ok(None) if view.get_deletion_version(key) > version => return Ok(true),

@@ -2,7 +2,9 @@
 
 use std::collections::VecDeque;
 
-use rushkv_commands::{Header, Key, Keyspace, MEMBER_ELEMENTS, export_header, export_members};
+use rushkv_commands::{
+    Header, Key, Keyspace, MEMBER_ELEMENTS, export_header, export_members, get_exported_elements,
+};
 use rushkv_types::ReplicaId;
 use rushkv_types::storage::{Engine, Scan, SnapshotId, StorageError, StorageResult};
 
@@ -103,8 +105,8 @@ impl ExportCursor {
                 layout::compute_position(name),
             );
             prefix.push(ELEMENT_TAG);
-            let [start, end] =
-                [&self.next_element, MEMBER_ELEMENTS.end].map(|bound| [&prefix, bound].concat());
+            let [start, end] = [&self.next_element, get_exported_elements(header.object_type).end]
+                .map(|bound| [&prefix, bound].concat());
             let (elements, next_element) = self.read_page(engine, &start, &end, prefix.len())?;
             if !elements.is_empty()
                 && export_members(output, name, header.object_type, &elements).is_err()
@@ -112,7 +114,8 @@ impl ExportCursor {
             {
                 return Err(build_key_error(name, "has a malformed element"));
             }
-            self.member_count += elements.len() as u64;
+            self.member_count +=
+                elements.iter().filter(|(name, _)| MEMBER_ELEMENTS.contains(&&name[..])).count() as u64;
             if let Some(next_element) = next_element {
                 self.next_element = next_element;
                 return Ok(false);

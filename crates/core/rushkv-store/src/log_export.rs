@@ -3,7 +3,8 @@
 use std::borrow::Cow;
 
 use rushkv_commands::{
-    Change, Keyspace, MEMBER_ELEMENTS, ObjectType, export_header, export_member_deletions, export_members,
+    Change, Keyspace, ObjectType, export_header, export_member_deletions, export_members,
+    get_exported_elements,
 };
 use rushkv_resp::encode_request;
 use rushkv_types::Version;
@@ -98,7 +99,7 @@ fn export_key<'a>(
         let (mut members, mut deletions) = (Vec::new(), Vec::new());
         for (element, value) in keep_last_writes(elements) {
             match value {
-                _ if !MEMBER_ELEMENTS.contains(&element) => {}
+                _ if !get_exported_elements(header.object_type).contains(&element) => {}
                 Some(value) => members.push((element.to_vec(), value.to_vec())),
                 None => deletions.push(element),
             }

@@ -45,7 +45,7 @@ impl PartitionState {
             return add_sign(&mut self.hidden_key_count);
         }
         add_sign(&mut self.key_count);
-        if header.expires_at.is_some() {
+        if header.get_deadline().is_some() {
             add_sign(&mut self.expiring_key_count);
         }
     }

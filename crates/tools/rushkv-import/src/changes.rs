@@ -96,6 +96,9 @@ fn find_effect(name: &str, arguments: &[&[u8]]) -> Option<Effect> {
         ("persist", _) => Effect::SetDeadline(None),
         ("rename" | "renamenx" | "copy", _) => Effect::Transfer,
         ("expire" | "pexpire" | "expireat" | "setex" | "psetex" | "getex" | "restore", _) => return None,
+        ("hexpire" | "hpexpire" | "hexpireat" | "hpexpireat" | "hsetex" | "hgetex", _) => return None,
+        // The bytes of a sparse counter depend on the server.
+        ("pfadd" | "pfmerge", _) => return None,
         ("spop" | "eval" | "evalsha" | "xreadgroup" | "xautoclaim", _) => return None,
         // Lexicographic ranges over different scores, and negative offsets, select other members than in the source.
         ("zremrangebylex" | "zrangestore", _) => return None,

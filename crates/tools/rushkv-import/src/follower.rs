@@ -18,7 +18,7 @@ use super::live::{Control, Status};
 use super::samples::{Sample, Sampler};
 use super::snapshot::{DIFFERENT_KEY, Snapshot, describe_other_database};
 use super::source::{Shard, Source};
-use super::steps::find_unsupported_cause;
+use super::steps::{find_next_deadline, find_unsupported_cause};
 use super::target::{Expectation, Failure, Target};
 use super::tracker::{Effect, KeyHash, Tracker, hash_key, may_have_expired, read_wall_time};
 use super::{Import, POLL_INTERVAL};
@@ -39,8 +39,17 @@ enum Purpose {
 /// Something whose commands are queued in the target, under its index as the tag.
 enum Operation {
     Change(Vec<Vec<u8>>, Effect),
-    Copy { key: Vec<u8>, expires_at: Option<i64>, unsupported_cause: Option<String> },
-    Comparison { key: Vec<u8>, expires_at: Option<i64>, is_absent: bool },
+    Copy {
+        key: Vec<u8>,
+        expires_at: Option<i64>,
+        has_expiring_fields: bool,
+        unsupported_cause: Option<String>,
+    },
+    Comparison {
+        key: Vec<u8>,
+        expires_at: Option<i64>,
+        is_absent: bool,
+    },
 }
 
 /// The result of following one primary.
@@ -92,7 +101,10 @@ impl Follower {
             eprintln!("warning: source {}: {message}", shard.address);
         }
         snapshot.visit_entries(|entry, unsupported_cause| {
-            tracker.record_copy(&entry.key, entry.expires_at, unsupported_cause);
+            tracker.record_copy(&entry.key, find_next_deadline(&entry), unsupported_cause);
+            if let Value::ExpiringHash(_) = entry.value {
+                tracker.record_expiring_fields(&entry.key);
+            }
             shard.require_key(&entry.key)
         })?;
         Ok(Self {
@@ -299,12 +311,14 @@ impl Follower {
         let value = value.with_context(|| format!("cannot decode the key {}", quote_key(&key)))?;
         let value = value.or(unsupported_type.map(Value::Unsupported));
         let entry = value.map(|value| Entry { key: key.as_slice().into(), value, expires_at });
+        let expires_at = entry.as_ref().map_or(expires_at, find_next_deadline);
+        let has_expiring_fields = matches!(entry, Some(Entry { value: Value::ExpiringHash(_), .. }));
         let unsupported_cause = entry.as_ref().and_then(find_unsupported_cause);
         let (entry, tag) = (entry.filter(|_| unsupported_cause.is_none()), self.operations.len());
         if purpose == Purpose::Copy || unsupported_cause.is_some() {
             self.target.delete_key(&key)?;
             entry.map_or(Ok(()), |entry| self.target.write_entry(&entry))?;
-            self.operations.push(Operation::Copy { key, expires_at, unsupported_cause });
+            self.operations.push(Operation::Copy { key, expires_at, has_expiring_fields, unsupported_cause });
         } else {
             match entry {
                 Some(entry) => self.target.check_entry(&entry, tag)?,
@@ -336,7 +350,7 @@ impl Follower {
                         .filter(|_| effect != Effect::Delete)
                         .for_each(|key| self.record_source_key(key));
                 }
-                Operation::Copy { key, expires_at, unsupported_cause } => {
+                Operation::Copy { key, expires_at, has_expiring_fields, unsupported_cause } => {
                     if let Some(cause) = &unsupported_cause
                         && !self.import.options.skip_unsupported
                     {
@@ -344,6 +358,9 @@ impl Follower {
                     }
                     self.status.copied_count += 1;
                     self.tracker.record_copy(&key, expires_at, unsupported_cause);
+                    if has_expiring_fields {
+                        self.tracker.record_expiring_fields(&key);
+                    }
                     self.record_source_key(&key);
                 }
                 Operation::Comparison { key, expires_at, is_absent } => {

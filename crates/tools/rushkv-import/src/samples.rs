@@ -34,14 +34,12 @@ const LIMIT_SCRIPT: &[u8] = b"
     for _, field in ipairs(page[2]) do
         if redis.call('HSTRLEN', key, field) > value_limit then return 0 end
         if #field > field_limit then return 1 end
-        if (redis.pcall('HPEXPIRETIME', key, 'FIELDS', 1, field)[1] or -1) >= 0 then return 2 end
     end
     return page[1]";
-static LIMIT_CAUSES: LazyLock<[String; 3]> = LazyLock::new(|| {
+static LIMIT_CAUSES: LazyLock<[String; 2]> = LazyLock::new(|| {
     [
         format!("value of over {MAX_VALUE_BYTES} bytes"),
         format!("field or member of over {MAX_KEY_BYTES} bytes"),
-        "hash with expiring fields".to_owned(),
     ]
 });
 
@@ -226,7 +224,7 @@ impl Sampler {
             let Some([role, result]) = replies.last().and_then(Reply::as_array) else { return Ok(None) };
             match result {
                 Reply::Bulk(next_cursor) if **next_cursor != *b"0" => cursor = next_cursor.to_vec(),
-                Reply::Integer(index @ 0..3) => {
+                Reply::Integer(index @ 0..2) => {
                     let (offset, key) = (parse_offset(role)?, key.to_vec());
                     let unsupported_type = Some(LIMIT_CAUSES[*index as usize].as_str());
                     return Ok(Some(Sample {

@@ -221,7 +221,8 @@ impl SnapshotPart {
             };
         self.visit_entries(|entry| {
             target.check_entry(&entry, round.len())?;
-            round.push((entry.key, entry.expires_at));
+            let deadline = super::steps::find_next_deadline(&entry);
+            round.push((entry.key, deadline));
             if round.len() == round_size { finish_round(target, &mut round) } else { Ok(()) }
         })?;
         finish_round(target, &mut round)?;

@@ -29,17 +29,25 @@ pub fn find_unsupported_cause(entry: &Entry<'_>) -> Option<String> {
     }
 }
 
+/// Returns the first time at which `entry` or one of its fields expires.
+pub fn find_next_deadline(entry: &Entry<'_>) -> Option<i64> {
+    let Value::ExpiringHash(fields) = &entry.value else { return entry.expires_at };
+    fields.iter().filter_map(|field| field.2.map(|time| time as i64)).chain(entry.expires_at).min()
+}
+
 /// An item, field or member, with the field's value or the text of the score.
 struct Member<'a> {
     name: &'a [u8],
     value: &'a [u8],
     score: DoubleText,
+    deadline: Option<u64>,
 }
 
 fn get_member_count(value: &Value<'_>) -> usize {
     match value {
         Value::List(members) | Value::Set(members) => members.len(),
         Value::Hash(fields) => fields.len(),
+        Value::ExpiringHash(fields) => fields.len(),
         Value::SortedSet(members) => members.len(),
         Value::String(_) | Value::Stream(_) | Value::Unsupported(_) => 0,
     }
@@ -52,15 +60,25 @@ fn split_members<'a>(
 ) -> impl Iterator<Item = (usize, Vec<Member<'a>>)> {
     let get_member = move |index: usize| match value {
         Value::List(members) | Value::Set(members) => {
-            Member { name: &members[index], value: &[], score: DoubleText::new() }
+            Member { name: &members[index], value: &[], score: DoubleText::new(), deadline: None }
         }
-        Value::Hash(fields) => {
-            Member { name: &fields[index].0, value: &fields[index].1, score: DoubleText::new() }
+        Value::Hash(fields) => Member {
+            name: &fields[index].0,
+            value: &fields[index].1,
+            score: DoubleText::new(),
+            deadline: None,
+        },
+        Value::ExpiringHash(fields) => {
+            let (name, value, deadline) = &fields[index];
+            Member { name, value, score: DoubleText::new(), deadline: *deadline }
         }
         // The cluster stores -0 as 0.
-        Value::SortedSet(members) => {
-            Member { name: &members[index].0, value: &[], score: format_double(members[index].1 + 0.0) }
-        }
+        Value::SortedSet(members) => Member {
+            name: &members[index].0,
+            value: &[],
+            score: format_double(members[index].1 + 0.0),
+            deadline: None,
+        },
         Value::String(_) | Value::Stream(_) | Value::Unsupported(_) => {
             unreachable!("the value has no member {index}")
         }
@@ -109,7 +127,7 @@ impl Target {
             }
             (Value::List(_), _) => b"RPUSH",
             (Value::Set(_), _) => b"SADD",
-            (Value::Hash(_), _) => b"HSET",
+            (Value::Hash(_) | Value::ExpiringHash(_), _) => b"HSET",
             (Value::SortedSet(_), _) => b"ZADD",
             (Value::Unsupported(name), _) => unreachable!("the type {name} cannot be written"),
         };
@@ -118,12 +136,17 @@ impl Target {
             let mut arguments = vec![name, key];
             for member in &chunk {
                 match value {
-                    Value::Hash(_) => arguments.extend([member.name, member.value]),
+                    Value::Hash(_) | Value::ExpiringHash(_) => arguments.extend([member.name, member.value]),
                     Value::SortedSet(_) => arguments.extend([&member.score, member.name]),
                     _ => arguments.push(member.name),
                 }
             }
             push_write(&arguments)?;
+            for (name, time) in
+                chunk.iter().filter_map(|member| Some((member.name, member.deadline?.to_string())))
+            {
+                push_write(&[b"HPEXPIREAT", key, time.as_bytes(), b"FIELDS", b"1", name])?;
+            }
         }
         // The expiry comes last, so that it cannot remove only the first members.
         deadline.map_or(Ok(()), |time| push_write(&[b"PEXPIREAT", key, time.as_bytes()]))
@@ -146,7 +169,7 @@ impl Target {
             _ if member_count == 0 => return self.check_absence(key, tag),
             Value::List(_) => (b"LLEN", b"LRANGE"),
             Value::Set(_) => (b"SCARD", b"SMISMEMBER"),
-            Value::Hash(_) => (b"HLEN", b"HMGET"),
+            Value::Hash(_) | Value::ExpiringHash(_) => (b"HLEN", b"HMGET"),
             _ => (b"ZCARD", b"ZMSCORE"),
         };
         self.check_reply(tag, &[b"PEXPIRETIME", key], |reply| reply.write_integer(expires_at.unwrap_or(-1)))?;
@@ -169,10 +192,21 @@ impl Target {
                 chunk.iter().for_each(|member| match value {
                     Value::List(_) => reply.write_bulk(member.name),
                     Value::Set(_) => reply.write_integer(1),
-                    Value::Hash(_) => reply.write_bulk(member.value),
+                    Value::Hash(_) | Value::ExpiringHash(_) => reply.write_bulk(member.value),
                     _ => reply.write_bulk(&member.score),
                 });
             })?;
+            if let Value::ExpiringHash(_) = value {
+                let count = chunk.len().to_string();
+                let arguments =
+                    [&[&b"HPEXPIRETIME"[..], key, b"FIELDS", count.as_bytes()], &arguments[2..]].concat();
+                self.check_reply(tag, &arguments, |reply| {
+                    reply.write_array_header(chunk.len());
+                    chunk
+                        .iter()
+                        .for_each(|field| reply.write_integer(field.deadline.map_or(-1, |time| time as i64)));
+                })?;
+            }
         }
         Ok(())
     }

@@ -55,8 +55,10 @@ pub struct Tracker {
     /// The stale keys whose copy has not been requested, oldest first. It may hold keys that are no longer stale.
     copy_queue: VecDeque<Vec<u8>>,
     /// The keys that were unsupported at their last copy, with the cause. They are stale too, but until the cut-over a
-    /// change does not copy them again, because that would transfer a whole stream for each of its entries.
+    /// change does not copy them again, because that would transfer a whole collection for each of its changes.
     unsupported_keys: BTreeMap<Vec<u8>, String>,
+    /// The hashes that had a field with a deadline at their last copy. Each change of one makes it stale.
+    expiring_hashes: HashSet<KeyHash>,
     is_cutting_over: bool,
 }
 
@@ -78,8 +80,9 @@ impl Tracker {
     pub fn may_be_expiry(&self, keys: &[Vec<u8>], effect: Effect, now: i64) -> bool {
         match effect {
             Effect::Delete if self.may_have_expired(&keys[0], now) => true,
-            // Only unsupported hashes have fields that expire.
-            Effect::Delete | Effect::DeleteFields => self.unsupported_keys.contains_key(&keys[0]),
+            Effect::Delete | Effect::DeleteFields => {
+                self.unsupported_keys.contains_key(&keys[0]) || self.has_expiring_fields(&keys[0])
+            }
             _ => false,
         }
     }
@@ -90,7 +93,9 @@ impl Tracker {
             Effect::Delete => self.record_copy(&keys[0], None, None),
             Effect::Overwrite(deadline) => self.record_copy(&keys[0], deadline, None),
             _ if effect == Effect::NotReplayed
-                || keys.iter().any(|key| self.is_stale(key) || self.may_have_expired(key, now)) =>
+                || keys.iter().any(|key| {
+                    self.is_stale(key) || self.may_have_expired(key, now) || self.has_expiring_fields(key)
+                }) =>
             {
                 keys.iter().for_each(|key| self.mark_stale(key))
             }
@@ -103,11 +108,21 @@ impl Tracker {
     /// Records that the cluster has the source's state of `key`, or else the cause for which it is unsupported.
     pub fn record_copy(&mut self, key: &[u8], deadline: Option<i64>, unsupported_cause: Option<String>) {
         self.stale_keys.remove(key);
+        self.expiring_hashes.remove(&hash_key(key));
         self.set_deadline(key, deadline);
         match unsupported_cause {
             Some(cause) => self.unsupported_keys.insert(key.to_vec(), cause),
             None => self.unsupported_keys.remove(key),
         };
+    }
+
+    /// Records that the copy of `key` has a field with a deadline.
+    pub fn record_expiring_fields(&mut self, key: &[u8]) {
+        self.expiring_hashes.insert(hash_key(key));
+    }
+
+    fn has_expiring_fields(&self, key: &[u8]) -> bool {
+        self.expiring_hashes.contains(&hash_key(key))
     }
 
     /// Records the deletion of all keys.
@@ -158,7 +173,7 @@ mod tests {
     fn only_deletions_from_unsupported_keys_may_be_field_expiries() {
         let (mut tracker, expiring, plain) =
             (Tracker::default(), [b"expiring".to_vec()], [b"plain".to_vec()]);
-        tracker.record_copy(&expiring[0], None, Some("hash with expiring fields".to_owned()));
+        tracker.record_expiring_fields(&expiring[0]);
         tracker.record_copy(&plain[0], None, None);
         tracker.start_cut_over();
         assert!(tracker.may_be_expiry(&expiring, Effect::DeleteFields, 0));

@@ -4,6 +4,7 @@
 //! its position in a pipeline after a failover.
 
 use std::sync::{LazyLock, Mutex, MutexGuard};
+use std::time::SystemTime;
 
 use rushkv_commands::{Command, ScriptEngine};
 use rushkv_resp::{ReplyWriter, encode_request};
@@ -42,4 +43,12 @@ pub fn expand_script(command: Command<'_>) -> Option<Vec<u8>> {
     let mut frame = Vec::new();
     encode_request(&mut frame, &[wrapper, &[name, &source], &script_command.arguments[2..]].concat());
     Some(frame)
+}
+
+/// For a script that declares no key but uses one, returns the request that runs it in that slot.
+#[inline]
+pub fn declare_first_key(command: Command<'_>) -> Option<Vec<u8>> {
+    command.get_script_command().filter(|_| command.get_keys().is_empty())?;
+    let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+    lock_scripts().declare_first_key(command, now.as_millis() as u64)
 }

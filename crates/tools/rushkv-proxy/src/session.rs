@@ -23,7 +23,7 @@ use super::keyspace::Keyspace;
 use super::metrics::ThreadMetrics;
 use super::multi_key::SplitRequest;
 use super::requests::Requests;
-use super::scripts::expand_script;
+use super::scripts::{declare_first_key, expand_script};
 use super::transactions::{is_exclusive_transaction, summarize_transaction};
 use super::watches::WatchSession;
 use super::{CommandResult, convert_call_error, write_constant_reply};
@@ -128,6 +128,13 @@ impl Session {
                     && (command.is_write() || matches!(command.spec.name, "flushall" | "flushdb")) =>
             {
                 Err(INPUT_ENDED_ERROR.into())
+            }
+            Ok(command)
+                if self.is_authenticated()
+                    && !self.state.is_queuing()
+                    && let Some(frame) = declare_first_key(command) =>
+            {
+                return self.dispatch_request(&frame);
             }
             Ok(command) if self.follows_failure(command) => {
                 self.state.record_refusal();

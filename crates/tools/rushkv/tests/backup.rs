@@ -44,6 +44,7 @@ impl Database {
     fn read_key(&self, key: &[u8]) -> [Reply<'static>; 3] {
         let object_type = self.execute_command(&[b"TYPE", key]);
         let contents = match object_type.as_bytes().unwrap() {
+            b"hash" if key == b"devices" => self.execute_command(&[b"DUMP", key]),
             b"hash" => self.execute_command(&[b"HGETALL", key]),
             b"set" => self.execute_command(&[b"SMEMBERS", key]),
             b"zset" => self.execute_command(&[b"ZRANGE", key, b"0", b"-1", b"WITHSCORES"]),
@@ -90,6 +91,8 @@ fn write_varied_keys(database: &Database) -> Vec<Vec<u8>> {
         &[b"SET", b"\0\xff\r\n", b"*1\r\n\0"],
         &[b"SET", &long_key, &long_value],
         &[b"HSET", b"fields", b"", b"", &long_key, &long_value],
+        &[b"HSETEX", b"devices", b"PXAT", b"4000000000000", b"FIELDS", b"2", b"a", b"1", b"b", b"2"],
+        &[b"HSET", b"devices", b"b", b"3"],
         &[b"RPUSH", b"items", b"", &long_value, b"", b"a"],
         &[b"ZADD", b"scores", b"-inf", b"a", b"inf", b"b", b"5e-324", b"c", b"1.7976931348623157e308", b"d"],
     ];
@@ -98,6 +101,7 @@ fn write_varied_keys(database: &Database) -> Vec<Vec<u8>> {
         database.execute_command(command);
         keys.push(command[1].to_vec());
     }
+    keys.dedup();
     // The pending entry 1-0 is trimmed. The other two streams are empty.
     let script = "for i = 1, 600 do redis.call('XADD', KEYS[1], i, 'f', i, '', '') end \
         redis.call('XGROUP', 'CREATE', KEYS[1], 'g', 0) redis.call('XGROUP', 'CREATECONSUMER', KEYS[1], 'g', 'idle') \

@@ -6,9 +6,10 @@ use rushkv_types::WallTime;
 
 use super::expiry::{TimeFormat, describe_invalid_time};
 use crate::arguments::{Keyword, parse_i64};
-use crate::collection::{encode_score, hash_member};
+use crate::collection::{Collection, encode_score, hash_member};
 use crate::context::{Context, MAX_REPLY_BYTES};
 use crate::error::{CORRUPT_DATA, Failure, Result, SYNTAX_ERROR, fail_with, refuse_with};
+use crate::field_deadlines::{ExpiringHash, Field};
 use crate::list::{End, List};
 use crate::stream::Stream;
 use crate::stream::value::put_stream;
@@ -32,6 +33,7 @@ pub(crate) fn execute_dump(context: &mut Context<'_>, arguments: &[&[u8]]) -> Re
     };
     let mut writer = match object_type {
         ObjectType::String => PayloadWriter::from_string(value),
+        ObjectType::Hash if !value.is_empty() => PayloadWriter::start_expiring_hash(member_count),
         ObjectType::Hash => PayloadWriter::start_hash(member_count),
         ObjectType::Set => PayloadWriter::start_set(member_count),
         ObjectType::SortedSet => PayloadWriter::start_sorted_set(member_count),
@@ -55,13 +57,20 @@ pub(crate) fn execute_dump(context: &mut Context<'_>, arguments: &[&[u8]]) -> Re
             return fail_with(CORRUPT_DATA);
         }
     } else if object_type != ObjectType::Stream {
-        context.open_collection(arguments[1], object_type)?.visit_members(|member| {
+        let collection = context.open_collection(arguments[1], object_type)?;
+        let is_expiring_hash = object_type == ObjectType::Hash && !value.is_empty();
+        let deadlines =
+            is_expiring_hash.then(|| ExpiringHash::new(collection).read_deadlines()).transpose()?;
+        collection.visit_members(|member| {
             writer.write_string(member.name);
             match object_type {
                 ObjectType::Hash => writer.write_string(member.value),
                 ObjectType::SortedSet => writer.write_score(member.get_score()),
                 _ => {}
             }
+            deadlines
+                .as_ref()
+                .inspect(|deadlines| writer.write_deadline(deadlines.get(member.name).copied()));
             check_size(&writer)
         })?;
     }
@@ -166,6 +175,9 @@ pub fn check_value_sizes(value: &Value<'_>) -> std::result::Result<(), LimitErro
         Value::Hash(fields) => {
             fields.iter().try_for_each(|field| check_name(&field.0).and(check_string(&field.1)))
         }
+        Value::ExpiringHash(fields) => {
+            fields.iter().try_for_each(|field| check_name(&field.0).and(check_string(&field.1)))
+        }
         Value::SortedSet(members) => members.iter().try_for_each(|member| check_name(&member.0)),
         Value::Stream(stream) => {
             stream.entries.iter().flat_map(|entry| &entry.1).try_for_each(|string| check_string(string))?;
@@ -205,6 +217,7 @@ fn prepare_value(value: &mut Value<'_>) -> Result<(ObjectType, usize)> {
         Value::List(items) => (ObjectType::List, Some(items.len())),
         Value::Set(members) => (ObjectType::Set, sort_members(members, |member| member)),
         Value::Hash(fields) => (ObjectType::Hash, sort_members(fields, |field| &field.0)),
+        Value::ExpiringHash(fields) => (ObjectType::Hash, sort_members(fields, |field| &field.0)),
         Value::SortedSet(members) => (ObjectType::SortedSet, sort_members(members, |member| &member.0)),
         Value::Unsupported(name) => return refuse_with(format!("ERR the type '{name}' is not supported")),
     };
@@ -226,6 +239,21 @@ fn put_value(context: &mut Context<'_>, key: Key<'_>, header: Header<'_>, value:
             }
             list.save_header(context);
             return Ok(());
+        }
+        Value::ExpiringHash(fields) => {
+            let Header { object_type, expires_at, .. } = header;
+            let mut hash = ExpiringHash::new(Collection {
+                view: context.view,
+                key,
+                object_type,
+                member_count: 0,
+                expires_at,
+                header_value: &[],
+            });
+            for (name, value, deadline) in fields {
+                hash.set_field(name, Some(Field { value, deadline: *deadline }), context.environment.now)?;
+            }
+            return hash.save_changes(context, false);
         }
         Value::Stream(stream) => return put_stream(context, key.name, header.expires_at, stream),
         Value::Set(members) => members.iter().try_for_each(|member| {

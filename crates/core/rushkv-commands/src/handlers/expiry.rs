@@ -17,7 +17,7 @@ pub(super) struct TimeFormat {
 impl TimeFormat {
     pub(super) const SECONDS: Self = Self { unit_ms: 1000, is_relative: true };
     pub(super) const MILLISECONDS: Self = Self { unit_ms: 1, is_relative: true };
-    const UNIX_SECONDS: Self = Self { unit_ms: 1000, is_relative: false };
+    pub(super) const UNIX_SECONDS: Self = Self { unit_ms: 1000, is_relative: false };
     pub(super) const UNIX_MILLISECONDS: Self = Self { unit_ms: 1, is_relative: false };
 
     #[inline]
@@ -85,39 +85,71 @@ pub(super) fn set_deadline(
     if header.object_type.is_queue() { context.record_queue_deadline(key, expires_at) } else { Ok(()) }
 }
 
+/// The options `NX`, `XX`, `GT` and `LT`.
+#[derive(Clone, Copy)]
+pub(super) struct ExpiryCondition {
+    if_persistent: bool,
+    if_volatile: bool,
+    if_later: bool,
+    if_earlier: bool,
+}
+
+impl ExpiryCondition {
+    #[inline]
+    pub(super) fn parse_options(options: &[&[u8]]) -> Result<Self> {
+        let (mut if_persistent, mut if_volatile, mut if_later, mut if_earlier) = (false, false, false, false);
+        for option in options {
+            match Keyword::new(option).as_bytes() {
+                b"nx" => if_persistent = true,
+                b"xx" => if_volatile = true,
+                b"gt" => if_later = true,
+                b"lt" => if_earlier = true,
+                _ => return fail_with(format!("ERR Unsupported option {}", quote_argument(option))),
+            }
+        }
+        if if_persistent && (if_volatile || if_later || if_earlier) {
+            return fail_with("ERR NX and XX, GT or LT options at the same time are not compatible");
+        }
+        if if_later && if_earlier {
+            return fail_with("ERR GT and LT options at the same time are not compatible");
+        }
+        Ok(Self { if_persistent, if_volatile, if_later, if_earlier })
+    }
+
+    /// Returns whether the time `amount` in `format` may replace the deadline `current`.
+    #[inline]
+    pub(super) fn is_satisfied(
+        self,
+        current: Option<WallTime>,
+        (format, amount): (TimeFormat, i64),
+        environment: &Environment,
+    ) -> Result<bool> {
+        let Self { if_persistent, if_volatile, if_later, if_earlier } = self;
+        let Some(current) = current else { return Ok(!if_volatile && !if_later) };
+        format.compute_exact_result(environment, |origin| {
+            let deadline =
+                format.add_origin(amount, origin).map_or(WallTime::MAX, |time| time.max(0) as WallTime);
+            !if_persistent && (!if_later || deadline > current) && (!if_earlier || deadline < current)
+        })
+    }
+}
+
 fn expire_key(
     context: &mut Context<'_>,
     arguments: &[&[u8]],
     format: TimeFormat,
     command_name: &str,
 ) -> Result {
-    let (mut if_persistent, mut if_volatile, mut if_later, mut if_earlier) = (false, false, false, false);
-    for option in &arguments[3..] {
-        match Keyword::new(option).as_bytes() {
-            b"nx" => if_persistent = true,
-            b"xx" => if_volatile = true,
-            b"gt" => if_later = true,
-            b"lt" => if_earlier = true,
-            _ => return fail_with(format!("ERR Unsupported option {}", quote_argument(option))),
-        }
-    }
-    if if_persistent && (if_volatile || if_later || if_earlier) {
-        return fail_with("ERR NX and XX, GT or LT options at the same time are not compatible");
-    }
-    if if_later && if_earlier {
-        return fail_with("ERR GT and LT options at the same time are not compatible");
-    }
+    let condition = ExpiryCondition::parse_options(&arguments[3..])?;
     let amount = parse_i64(arguments[2])?;
     let deadline = format.compute_deadline(amount, &context.environment);
     let deadline = deadline.ok_or_else(|| describe_invalid_time(command_name))?.max(0) as WallTime;
     let header = context.get_header(arguments[1])?;
-    let is_permitted = match header.and_then(|header| header.expires_at) {
-        None => !if_volatile && !if_later,
-        Some(current) => format.compute_exact_result(&context.environment, |origin| {
-            let deadline = format.add_origin(amount, origin).map_or(deadline, |time| time.max(0) as WallTime);
-            !if_persistent && (!if_later || deadline > current) && (!if_earlier || deadline < current)
-        })?,
-    };
+    let is_permitted = condition.is_satisfied(
+        header.and_then(|header| header.expires_at),
+        (format, amount),
+        &context.environment,
+    )?;
     let header = header.filter(|_| is_permitted);
     if let Some(header) = header {
         format.require_precise_deadline(amount, &context.environment)?;
@@ -152,8 +184,17 @@ pub(crate) fn execute_persist(context: &mut Context<'_>, arguments: &[&[u8]]) ->
     Ok(())
 }
 
-fn write_deadline(context: &mut Context<'_>, key: &[u8], format: TimeFormat) -> Result {
-    match context.get_header(key)?.map(|header| header.expires_at) {
+fn write_key_deadline(context: &mut Context<'_>, key: &[u8], format: TimeFormat) -> Result {
+    write_deadline(context, context.get_header(key)?.map(|header| header.expires_at), format)
+}
+
+/// Replies with `deadline`, which is `None` if its key or field is absent.
+pub(super) fn write_deadline(
+    context: &mut Context<'_>,
+    deadline: Option<Option<WallTime>>,
+    format: TimeFormat,
+) -> Result {
+    match deadline {
         None => context.reply.write_integer(-2),
         Some(None) => context.reply.write_integer(-1),
         Some(Some(deadline)) => {
@@ -175,17 +216,17 @@ fn write_deadline(context: &mut Context<'_>, key: &[u8], format: TimeFormat) -> 
 }
 
 pub(crate) fn execute_ttl(context: &mut Context<'_>, arguments: &[&[u8]]) -> Result {
-    write_deadline(context, arguments[1], TimeFormat::SECONDS)
+    write_key_deadline(context, arguments[1], TimeFormat::SECONDS)
 }
 
 pub(crate) fn execute_pttl(context: &mut Context<'_>, arguments: &[&[u8]]) -> Result {
-    write_deadline(context, arguments[1], TimeFormat::MILLISECONDS)
+    write_key_deadline(context, arguments[1], TimeFormat::MILLISECONDS)
 }
 
 pub(crate) fn execute_expiretime(context: &mut Context<'_>, arguments: &[&[u8]]) -> Result {
-    write_deadline(context, arguments[1], TimeFormat::UNIX_SECONDS)
+    write_key_deadline(context, arguments[1], TimeFormat::UNIX_SECONDS)
 }
 
 pub(crate) fn execute_pexpiretime(context: &mut Context<'_>, arguments: &[&[u8]]) -> Result {
-    write_deadline(context, arguments[1], TimeFormat::UNIX_MILLISECONDS)
+    write_key_deadline(context, arguments[1], TimeFormat::UNIX_MILLISECONDS)
 }

@@ -7,6 +7,7 @@ use crate::collection::Collection;
 use crate::context::Context;
 use crate::decimal::Decimal;
 use crate::error::{CommandError, INTEGER_OVERFLOW, NOT_A_FLOAT, Result, fail_with};
+use crate::field_deadlines::{ExpiringHash, Field};
 use crate::scan::scan_collection;
 use crate::view::ObjectType::Hash;
 
@@ -91,6 +92,10 @@ fn set_fields(context: &mut Context<'_>, arguments: &[&[u8]], command_name: &str
         return fail_with(CommandError::from_arity(command_name));
     };
     let hash = context.open_collection(arguments[1], Hash)?;
+    if !hash.header_value.is_empty() {
+        let fields = pairs.iter().map(|&[name, value]| (name, Some(Field { value, deadline: None })));
+        return replace_expiring_fields(context, hash, fields).map(|[added_count, _]| added_count);
+    }
     let mut added_fields = ArgumentMap::new();
     let mut added_count = 0;
     for &[field, value] in pairs {
@@ -123,7 +128,30 @@ pub(crate) fn execute_hsetnx(context: &mut Context<'_>, arguments: &[&[u8]]) -> 
 }
 
 pub(crate) fn execute_hdel(context: &mut Context<'_>, arguments: &[&[u8]]) -> Result {
-    context.remove_members(arguments, Hash)
+    let hash = context.open_collection(arguments[1], Hash)?;
+    if hash.header_value.is_empty() {
+        return context.remove_members(arguments, Hash);
+    }
+    let [_, removed_count] =
+        replace_expiring_fields(context, hash, arguments[2..].iter().map(|&name| (name, None)))?;
+    context.reply.write_unsigned(removed_count);
+    Ok(())
+}
+
+/// Sets or deletes `fields` of a hash that has deadlines. Returns how many were absent, and how many were present.
+#[cold]
+fn replace_expiring_fields<'a>(
+    context: &mut Context<'_>,
+    hash: Collection<'a>,
+    fields: impl Iterator<Item = (&'a [u8], Option<Field<'a>>)> + Clone,
+) -> Result<[u64; 2]> {
+    let (mut hash, mut counts, mut is_written) = (ExpiringHash::new(hash), [0; 2], false);
+    hash.load_fields(fields.clone().map(|(name, _)| name))?;
+    for (name, field) in fields {
+        counts[usize::from(std::mem::replace(hash.load_field(name)?, field).is_some())] += 1;
+        is_written |= field.is_some();
+    }
+    hash.save_changes(context, is_written).map(|()| counts)
 }
 
 pub(crate) fn execute_hincrby(context: &mut Context<'_>, arguments: &[&[u8]]) -> Result {

@@ -4,10 +4,13 @@
 //! checks matters.
 
 pub(crate) mod algebra;
+pub(crate) mod bitmaps;
 pub(crate) mod blocking;
 pub(crate) mod dump;
 pub(crate) mod expiry;
+pub(crate) mod field_expiry;
 pub(crate) mod hashes;
+pub(crate) mod hyperloglog;
 pub(crate) mod keyless;
 pub(crate) mod keys;
 pub(crate) mod lists;

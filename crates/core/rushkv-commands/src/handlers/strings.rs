@@ -15,9 +15,9 @@ use crate::view::{Header, Key, ObjectType};
 
 const COPIED_BYTES_PER_WORK_UNIT: usize = 256;
 
-/// What `SET` or `GETEX` does with the expiry.
+/// What `SET`, `GETEX` or their forms for fields do with the expiry.
 #[derive(Clone, Copy, Default, PartialEq)]
-enum ExpiryOption<'a> {
+pub(super) enum ExpiryOption<'a> {
     #[default]
     Absent,
     Keep,
@@ -28,7 +28,7 @@ enum ExpiryOption<'a> {
 impl ExpiryOption<'_> {
     /// Replaces the option. The same option may be repeated, but different ones conflict.
     #[inline]
-    fn replace_with(&mut self, option: Self) -> Result {
+    pub(super) fn replace_with(&mut self, option: Self) -> Result {
         match (*self, option) {
             (Self::Deadline(old_format, _), Self::Deadline(new_format, _)) if old_format == new_format => {}
             (old_option, _) if old_option == Self::Absent || old_option == option => {}
@@ -95,7 +95,7 @@ fn parse_options<'a>(mut arguments: &[&'a [u8]], is_set: bool) -> Result<SetOpti
 }
 
 #[inline]
-fn get_string<'a>(context: &Context<'a>, key: &[u8]) -> Result<Option<Header<'a>>> {
+pub(super) fn get_string<'a>(context: &Context<'a>, key: &[u8]) -> Result<Option<Header<'a>>> {
     context.get_typed_header(key, ObjectType::String)
 }
 
@@ -109,7 +109,7 @@ fn write_value<'a>(context: &mut Context<'a>, key: &[u8]) -> Result<Option<Heade
 
 /// Stores a string over `old_header`, whatever its type.
 #[inline]
-fn replace_value(
+pub(super) fn replace_value(
     context: &mut Context<'_>,
     key: &[u8],
     old_header: Option<Header<'_>>,
@@ -125,7 +125,12 @@ fn replace_value(
 }
 
 /// Changes the value of a string that may be absent, and keeps its expiry.
-fn update_value(context: &mut Context<'_>, key: &[u8], old_header: Option<Header<'_>>, value: &[u8]) {
+pub(super) fn update_value(
+    context: &mut Context<'_>,
+    key: &[u8],
+    old_header: Option<Header<'_>>,
+    value: &[u8],
+) {
     context.put_string(Key::from_user(key), value, old_header.and_then(|header| header.expires_at));
 }
 
@@ -347,18 +352,33 @@ fn overwrite_range(
     bytes: &[u8],
 ) -> Result {
     let end = offset + bytes.len();
-    check_limit("value", end, MAX_VALUE_BYTES).map_err(|error| {
-        let mut error = CommandError::from(error);
-        error.is_refusal = end <= MAX_REDIS_VALUE_BYTES;
-        error
-    })?;
-    // The view counts neither the padding nor a value that an earlier command of the request has written.
-    let length = header.map_or(0, |header| header.value.len()).max(end);
-    context.view.charge_work((length / COPIED_BYTES_PER_WORK_UNIT) as u64)?;
-    let mut value = header.map_or(Vec::new(), |header| header.value.to_vec());
-    value.resize(length, 0);
+    let mut value = copy_padded_value(context, header, end)?;
     value[offset..end].copy_from_slice(bytes);
     update_value(context, key, header, &value);
     context.reply.write_unsigned(value.len() as u64);
     Ok(())
+}
+
+/// Announces a pass over `byte_count` bytes of a string.
+pub(super) fn charge_string_work(context: &Context<'_>, byte_count: usize) -> Result {
+    Ok(context.view.charge_work((byte_count / COPIED_BYTES_PER_WORK_UNIT) as u64)?)
+}
+
+/// Returns the value of a string that may be absent, padded with zeros to at least `min_length` bytes.
+pub(super) fn copy_padded_value(
+    context: &Context<'_>,
+    header: Option<Header<'_>>,
+    min_length: usize,
+) -> Result<Vec<u8>> {
+    check_limit("value", min_length, MAX_VALUE_BYTES).map_err(|error| {
+        let mut error = CommandError::from(error);
+        error.is_refusal = min_length <= MAX_REDIS_VALUE_BYTES;
+        error
+    })?;
+    // The view counts neither the padding nor a value that an earlier command of the request has written.
+    let length = header.map_or(0, |header| header.value.len()).max(min_length);
+    charge_string_work(context, length)?;
+    let mut value = header.map_or(Vec::new(), |header| header.value.to_vec());
+    value.resize(length, 0);
+    Ok(value)
 }

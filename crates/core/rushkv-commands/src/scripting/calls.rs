@@ -6,7 +6,7 @@ use std::cell::RefCell;
 use mlua::{Function, LightUserData, Lua, LuaString, Value, Variadic};
 use rushkv_resp::limits::{MAX_REQUEST_BYTES, check_limit};
 use rushkv_resp::{Arguments, Protocol, ReplyWriter};
-use rushkv_types::{Random, Slot, compute_slot};
+use rushkv_types::{Random, compute_slot};
 use smallvec::SmallVec;
 
 use super::budget::{
@@ -18,9 +18,10 @@ use super::conversion::{ResultWriter, append_argument, convert_reply, convert_st
 use super::interpreter::Interpreter;
 use super::json_settings::Settings;
 use super::key_scope::KeyScope;
+use super::slot_probe::ScriptSlot;
 use crate::command::{Command, resolve_command};
 use crate::context::Context;
-use crate::error::{CommandError, Failure, Result, refuse_with};
+use crate::error::{CommandError, Failure, Result, quote_argument, refuse_with};
 use crate::execute::{Abort, Execution, RequestOptions};
 use crate::mutation::MutationBuffer;
 use crate::spec::KeyPositions;
@@ -47,8 +48,7 @@ pub(super) const PERMISSION_MARKER: LightUserData = LightUserData(std::ptr::with
 /// What the calls of a script may do.
 #[derive(Clone, Copy)]
 pub(super) struct CallPermissions<'a> {
-    /// The slot of the declared keys.
-    pub(super) slot: Option<Slot>,
+    pub(super) slot: ScriptSlot,
     pub(super) key_prefixes: &'a [String],
     pub(super) key_scope: Option<&'a KeyScope>,
     pub(super) may_write: bool,
@@ -58,7 +58,15 @@ impl CallPermissions<'_> {
     fn resolve_call<'c>(&self, arguments: &'c [&'c [u8]]) -> std::result::Result<Command<'c>, CommandError> {
         let name = arguments.first().ok_or("ERR Please specify at least one argument for this call")?;
         let command = resolve_command(arguments).map_err(|error| match find_command(name) {
-            None => CommandError::from("ERR Unknown command called from script").classify_command(name),
+            None => match CommandError::from("ERR Unknown command called from script").classify_command(name)
+            {
+                error if error.is_refusal => CommandError::from(format!(
+                    "ERR RushKV lacks the command '{}' that the script calls",
+                    quote_argument(name)
+                ))
+                .into_refusal(),
+                error => error,
+            },
             Some(spec) if error == CommandError::from_arity(spec.name) => {
                 "ERR Wrong number of args calling command from script".into()
             }
@@ -78,7 +86,7 @@ impl CallPermissions<'_> {
             if !is_key_permitted(self.key_prefixes, key) {
                 return Err("NOPERM No permissions to access a key".into());
             }
-            if self.slot != Some(compute_slot(key)) {
+            if self.slot != ScriptSlot::Only(compute_slot(key)) && self.slot != ScriptSlot::Any {
                 return Err(CommandError::new_refusal(
                     "ERR Script attempted to access a key outside the hash slot of its declared keys",
                 ));

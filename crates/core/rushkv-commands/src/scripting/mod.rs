@@ -16,6 +16,7 @@ mod lenient_json;
 mod libraries;
 mod msgpack;
 mod patterns;
+mod slot_probe;
 
 use std::cell::RefCell;
 use std::sync::Arc;
@@ -30,6 +31,7 @@ use self::calls::{CallPermissions, Session};
 pub(crate) use self::conversion::convert_result_to_resp2;
 use self::interpreter::Interpreter;
 pub(crate) use self::key_scope::KeyScope;
+pub(crate) use self::slot_probe::{ScriptSlot, execute_inslot};
 use crate::arguments::{Keyword, parse_i64};
 use crate::command::Command;
 use crate::context::Context;
@@ -193,7 +195,7 @@ fn run_script(
         charge_source(arguments[1])?;
         engine.load_script(arguments[1], false)?
     };
-    let slot = keys.first().map(|key| compute_slot(key));
+    let slot = keys.first().map_or(context.script_slot, |key| ScriptSlot::Only(compute_slot(key)));
     let permissions = CallPermissions {
         slot,
         key_prefixes,

@@ -166,13 +166,22 @@ fn normalize_scores(page: &[u8]) -> Vec<u8> {
 /// Compares replies byte for byte where they are specified.
 fn are_replies_equivalent(arguments: &[&[u8]], actual: &[u8], expected: &[u8]) -> bool {
     let tolerance = match arguments[0] {
-        b"TTL" | b"EXPIRETIME" => 60,
-        b"PTTL" | b"PEXPIRETIME" => 60_000,
+        b"TTL" | b"EXPIRETIME" | b"HTTL" | b"HEXPIRETIME" => 60,
+        b"PTTL" | b"PEXPIRETIME" | b"HPTTL" | b"HPEXPIRETIME" => 60_000,
         _ => 0,
     };
     match (decode_reply(actual), decode_reply(expected)) {
         (Reply::Integer(actual @ 0..), Reply::Integer(expected @ 0..)) => {
             actual.abs_diff(expected) <= tolerance
+        }
+        (Reply::Array(_), Reply::Array(_)) if tolerance > 0 => {
+            let ((actual_header, actual), (expected_header, expected)) =
+                (split_aggregate(actual), split_aggregate(expected));
+            actual_header == expected_header
+                && actual
+                    .iter()
+                    .zip(expected)
+                    .all(|(actual, expected)| are_replies_equivalent(arguments, actual, expected))
         }
         _ if normalize_reply(arguments, actual) == normalize_reply(arguments, expected) => true,
         _ => {
@@ -251,7 +260,8 @@ impl Comparison<'_> {
     /// Runs a command with one key from a script, and compares the replies that the script returns.
     fn compare_script(&mut self, arguments: &[&[u8]], random: &mut Random) -> Result<(), String> {
         let keys = resolve_command(arguments).map(|command| command.get_keys()).unwrap_or_default();
-        if keys.len() != 1 || arguments[0] == b"SPOP" {
+        // Valkey refuses `PFCOUNT` in a read-only script, because it updates its cached count.
+        if keys.len() != 1 || matches!(arguments[0], b"SPOP" | b"PFCOUNT") {
             return Ok(());
         }
         let source = "return redis.pcall(unpack(ARGV))";
@@ -365,6 +375,32 @@ fn randomkey_reaches_the_same_keys_as_in_valkey() {
         assert_eq!(collect_choices(&names), (0..500).map(draw_key).collect());
         names.push(format!("{{tag}}{index}"));
         valkey.run_command(&[b"SET", names[index].as_bytes(), b"value"]);
+    }
+}
+
+/// Each side also counts the string of the other, through both encodings.
+#[test]
+fn hyperloglog_counts_match_valkey() {
+    let Some(mut valkey) = Valkey::start_server() else {
+        return eprintln!("skipped: valkey-server is not in PATH, and VALKEY_SERVER is not set");
+    };
+    let mut comparison = Comparison { valkey: &mut valkey, partition: Partition::default() };
+    for round in 0..17 {
+        let elements: Vec<_> =
+            (1 << round..2 << round).map(|index| format!("user:{index}:{}", "x".repeat(index % 9))).collect();
+        let arguments: Vec<_> = ["PFADD", "u"]
+            .into_iter()
+            .chain(elements.iter().map(String::as_str))
+            .map(str::as_bytes)
+            .collect();
+        comparison.compare_command(&arguments).unwrap();
+        let read = split_words("GET u");
+        for reply in [comparison.partition.run_command(&read, None), comparison.valkey.run_command(&read)] {
+            comparison.compare_command(&[b"SET", b"copy", decode_reply(&reply).as_bytes().unwrap()]).unwrap();
+            for line in ["PFCOUNT u", "PFCOUNT copy", "PFCOUNT u copy", "PFADD copy user:1:x"] {
+                comparison.compare_command(&split_words(line)).unwrap();
+            }
+        }
     }
 }
 

@@ -24,7 +24,7 @@ pub const UNSUPPORTED_STATEMENTS: &[&str] = &[
     "redis.call('SCAN', 0)",
     "redis.call('SET', 'other', 1)",
     "redis.call('MEMORY', 'STATS')",
-    "redis.call('COMMAND', 'GETKEYS', 'SETBIT', 'k', 1, 1)",
+    "redis.call('COMMAND', 'GETKEYS', 'GEOPOS', 'k')",
     "redis.call('COMMAND', 'GETKEYS', 'GET', ('k'):rep(65537))",
     "redis.call('COMMAND', 'GETKEYSANDFLAGS', 'GET', 'k')",
     "redis.call('COMMAND', 'LIST', 'FILTERBY', 'PATTERN', 'get')",

@@ -100,6 +100,11 @@ impl Server {
         slot: Option<Slot>,
         mut submission: Submission<'_>,
     ) -> CommandResult {
+        if slot.is_none()
+            && let Some(result) = self.submit_keyless_script(host, &submission)
+        {
+            return result;
+        }
         let slot = slot.or_else(|| self.choose_script_slot(submission.commands));
         let Some(slot) = slot else { return self.execute_keyless_commands(host, &submission) };
         submission.origin.pipeline_position = self.assign_pipeline_position(&submission, slot);

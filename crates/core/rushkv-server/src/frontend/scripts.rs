@@ -1,9 +1,11 @@
 //! What scripts need from the server: `SCRIPT`, the caller's key prefixes, and a partition.
 
 use rushkv_commands::{Command, RequestBody, ScriptAccess, ScriptEngine};
-use rushkv_types::driver::ConnectionId;
+use rushkv_types::driver::{ConnectionId, Host};
 use rushkv_types::{PartitionId, Slot, get_slot_range};
 
+use crate::executor::execution::Submission;
+use crate::executor::request::{Operation, visit_commands};
 use crate::frontend::clients::Clients;
 use crate::frontend::connection::Identity;
 use crate::frontend::local::{CommandResult, Invocation};
@@ -46,6 +48,31 @@ pub(crate) fn get_script_access<'a>(
 }
 
 impl Server {
+    /// Submits the script of a stock client that declares no key in the slot that it uses. Returns `None` if there is no such
+    /// slot. A native client has routed its call already.
+    #[cold]
+    pub(crate) fn submit_keyless_script(
+        &mut self,
+        host: &mut dyn Host,
+        submission: &Submission<'_>,
+    ) -> Option<CommandResult> {
+        let (Operation::Command, true) = (submission.operation, submission.origin.is_ordered()) else {
+            return None;
+        };
+        let frames = &self
+            .scripts
+            .declare_first_key(submission.commands[0], self.replicator.get_wall_time(self.now))?;
+        let result = visit_commands(frames, |commands| {
+            let slot = self.validate_commands(
+                self.get_identity(submission.origin.connection),
+                Default::default(),
+                commands,
+            )?;
+            self.submit_commands(host, slot, Submission { frames, commands, ..*submission })
+        });
+        Some(result.flatten())
+    }
+
     /// Returns a slot of this server if `commands`, which have no keys, run a script. Such a script uses no data,
     /// but only a partition can move it from the event loop to a job.
     pub(crate) fn choose_script_slot(&self, commands: &[Command<'_>]) -> Option<Slot> {

@@ -110,7 +110,7 @@ pub(super) fn describe_payload(bytes: &[u8]) -> Option<String> {
             };
             ("stream", stream.entries.into_iter().chain(owners).map(format_entry).collect())
         }
-        Decoded::Unsupported(_) => return None,
+        Decoded::ExpiringHash(_) | Decoded::Unsupported(_) => return None,
     };
     if !matches!(type_name, "list" | "stream") {
         members.sort_by(|first, second| first.split('=').next().cmp(&second.split('=').next()));

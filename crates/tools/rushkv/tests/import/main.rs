@@ -45,6 +45,7 @@ const WRITES: &[&str] = &[
     "SET new:#:% value",
     "GETEX string:# EX 20000%",
     "PERSIST hash:#",
+    "HPEXPIREAT hash:1# 400000000000% FIELDS 1 a",
     "HINCRBY hash:# a %",
     "LPUSH list:# %",
     "LTRIM list:1# 0 5",

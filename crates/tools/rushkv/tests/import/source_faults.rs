@@ -187,12 +187,12 @@ fn replica_at_the_address_of_another_primary_counts_as_unreachable() {
 fn skips_an_unsupported_hash_or_string_that_exceeds_the_free_memory() {
     let script = "SET small 1\nSETRANGE large 9000000 x
         EVAL \"for i = 1, 4000 do redis.call('HSET', 'fields', i, string.rep('x', 2000)) end\" 0
-        HEXPIRE fields 100000 FIELDS 1 77";
+        EVAL \"redis.call('HSET', 'fields', string.rep('f', 65537), 1)\" 0";
     let (cluster, source) = (TestCluster::start(3), start_limited_source(script, 4 << 20));
     let importer = Importer::start(&cluster, &["--source", &source.get_address(), "--skip-unsupported"]);
     importer.wait_for_output("to cut over");
     importer.send_signal(SIGINT);
-    importer.assert_exit(0, &["expiring fields: 1 (\"fields\")", "8388608 bytes: 1 (\"large\")"]);
+    importer.assert_exit(0, &["65536 bytes: 1 (\"fields\")", "8388608 bytes: 1 (\"large\")"]);
     assert_eq!(read_statistic(&source, "evicted_keys"), 0);
     source.run_script("DEL fields large");
     assert_identical(&cluster, &[source], 1);

@@ -171,7 +171,10 @@ fn read_keyspace(mut client: PlainClient) -> BTreeMap<String, String> {
         let types = run_for_keys(&|_, key| format!("TYPE {key}"));
         let deadlines = run_for_keys(&|_, key| format!("PEXPIRETIME {key}"));
         let values = run_for_keys(&|index, key| match types[index].as_str() {
-            "hash" => format!("HGETALL {key}"),
+            "hash" => format!(
+                "EVAL \"local r = redis.call('HGETALL', KEYS[1]) r[#r + 1] = 'deadline' \
+                 r[#r + 1] = redis.call('HPEXPIRETIME', KEYS[1], 'FIELDS', 1, 'a')[1] return r\" 1 {key}"
+            ),
             "set" => format!("SMEMBERS {key}"),
             "zset" => format!("ZRANGE {key} 0 -1 WITHSCORES"),
             "list" => format!("LRANGE {key} 0 -1"),

@@ -1,7 +1,7 @@
-//! Blocking reads of streams through the proxy.
+//! Blocking reads of streams, and scripts without declared keys, through the proxy.
 
 use crate::blocking::{block_client, create_settings, find_primary};
-use crate::common::TestCluster;
+use crate::common::{PlainClient, TestCluster};
 use crate::support::Proxy;
 
 #[test]
@@ -25,4 +25,20 @@ fn blocked_readers_get_the_first_entry_after_a_failover() {
         assert_eq!(blocked_client.read_reply().unwrap(), "[[{s} [[2-0 [f new]]]]]");
     }
     client.assert_replies(&[("XPENDING {s} g", "[1 2-0 2-0 [[c 1]]]")]);
+}
+
+#[test]
+fn script_without_declared_keys_runs_at_the_primary_of_its_first_key() {
+    let cluster = TestCluster::start(3);
+    let proxy = Proxy::start(&cluster, &[]);
+    let (mut client, address) = (proxy.connect(), find_primary(&cluster));
+    for key in 0..20 {
+        let script = format!("EVAL \"return redis.call('INCR', ARGV[1])\" 0 {key}");
+        assert_eq!(client.execute_command(&script), "1");
+        let mut reply = PlainClient::connect(&address).execute_command(&script);
+        if let Some(redirect) = reply.strip_prefix("-MOVED ") {
+            reply = PlainClient::connect(redirect.split_once(' ').unwrap().1).execute_command(&script);
+        }
+        assert_eq!(reply, "2");
+    }
 }

@@ -9,7 +9,8 @@ use super::{Comparison, Valkey, decode_reply};
 use crate::generator::generate_command;
 use crate::partition::{Partition, format_reply, split_words};
 
-const READS: [&str; 8] = [
+const READS: [&str; 9] = [
+    "HPEXPIRETIME copy FIELDS 6 a b c d e f",
     "XINFO STREAM copy FULL COUNT 0",
     "TYPE copy",
     "PEXPIRETIME copy",
