@@ -23,6 +23,8 @@ pub enum BlockingMode {
     Disabled,
     /// The request yields neither a reply nor a mutation.
     Enabled,
+    /// The same, for a request that a write has woken.
+    Resumed,
     /// It replies that its timeout has passed.
     TimedOut,
 }
@@ -112,7 +114,7 @@ fn parse_timeout(argument: &[u8]) -> Result<Option<Duration>> {
 pub(super) fn finish_attempt(context: &mut Context<'_>, has_replied: bool) -> Result {
     match context.options.blocking_mode {
         _ if has_replied => {}
-        BlockingMode::Enabled => return Err(Failure::Blocked),
+        BlockingMode::Enabled | BlockingMode::Resumed => return Err(Failure::Blocked),
         BlockingMode::Disabled | BlockingMode::TimedOut => context.reply.write_null_array(),
     }
     Ok(())

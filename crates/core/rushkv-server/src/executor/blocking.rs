@@ -266,7 +266,7 @@ impl Server {
         match command.get_blocking_condition() {
             None => BlockingMode::Disabled,
             Some(condition) if self.now < compute_deadline(header, condition.timeout) => {
-                BlockingMode::Enabled
+                if header.has_precedence { BlockingMode::Resumed } else { BlockingMode::Enabled }
             }
             Some(_) => BlockingMode::TimedOut,
         }

@@ -116,11 +116,13 @@ fn imports_a_file_only_if_it_is_intact_and_supported() {
     // This also shows that the cluster is still empty.
     let expected_texts = [&unsupported[..], &["imported and verified 5001 keys"]].concat();
     Importer::start(&cluster, &[path, "--skip-unsupported"]).assert_exit(0, &expected_texts);
-    source.run_script("DEL events large");
+    source.run_script("DEL large");
     assert_identical(&cluster, std::slice::from_ref(&source), FILLED_KEY_COUNT);
     Importer::start(&cluster, &[path, "--skip-unsupported"]).assert_exit(1, &["not empty: it has 5001 keys"]);
 
-    // Each list is written twice, which only the verification can notice.
+    // Each list is written twice, which only the verification can notice. A stream would refuse its ids.
+    source.run_script("DEL stream");
+    assert_eq!(source.save_file().to_str(), Some(path));
     Proxy::start(&cluster, &[]).connect().assert_replies(&[("FLUSHALL", "OK")]);
     Importer::start(&cluster, &[path, path, "--skip-unsupported"])
         .assert_exit(1, &["another value or expiry time: 2000 (\"list:"]);

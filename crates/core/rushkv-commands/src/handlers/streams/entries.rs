@@ -11,7 +11,7 @@ use crate::context::Context;
 use crate::error::{CommandError, Result, SYNTAX_ERROR, fail_with};
 use crate::stream::{ALL_IDS, Stream};
 
-/// A trim with `~` deletes a multiple of this many entries, or all, like one of Valkey's nodes.
+/// A trim with `~` ends after a multiple of this many of the entries that were ever added, like one of Valkey's nodes.
 const APPROXIMATE_TRIM_STEP: u64 = 100;
 /// The default `LIMIT` of `XTRIM`, and that of `XADD`, which keeps an append on the event loop.
 const DEFAULT_TRIM_LIMIT: u64 = 10_000;
@@ -125,7 +125,8 @@ fn count_trimmed_entries(
         },
     };
     let count = count.min(limit);
-    Ok(if options.limit.is_none() || count == length { count } else { count - count % APPROXIMATE_TRIM_STEP })
+    let excess_count = (counters.added_count.saturating_sub(counters.length) + count) % APPROXIMATE_TRIM_STEP;
+    Ok(if options.limit.is_none() || count == length { count } else { count.saturating_sub(excess_count) })
 }
 
 #[inline]

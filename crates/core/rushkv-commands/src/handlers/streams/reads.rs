@@ -12,7 +12,7 @@ use crate::arguments::{ArgumentMap, Keyword, parse_i64};
 use crate::command::Command;
 use crate::context::Context;
 use crate::error::{Failure, Result, SYNTAX_ERROR, fail_with, refuse_with};
-use crate::handlers::blocking::finish_attempt;
+use crate::handlers::blocking::{BlockingMode, finish_attempt};
 use crate::stream::Stream;
 use crate::stream::group::Group;
 use crate::stream::layout::{PendingEntry, StreamState, decode_state};
@@ -98,13 +98,17 @@ pub(crate) fn find_stream_keys<'a>(arguments: &'a [&'a [u8]]) -> &'a [&'a [u8]] 
     &[]
 }
 
-/// Returns the stream in `key` unless it is absent, and the id after which `XREAD` reads it.
+/// Returns the stream in `key` unless it is absent, and the id after which `XREAD` reads it. For a read that
+/// `is_waiting`, a key of another type counts as absent.
 fn open_stream_read<'a>(
     context: &Context<'a>,
     key: &'a [u8],
     id: &[u8],
+    is_waiting: bool,
 ) -> Result<Option<(Stream<'a>, StreamId)>> {
-    let stream = Stream::open(context, key)?;
+    let has_other_type =
+        is_waiting && context.get_header(key)?.is_some_and(|header| header.object_type != ObjectType::Stream);
+    let stream = if has_other_type { None } else { Stream::open(context, key)? };
     let last_id = stream.as_ref().map_or(StreamId::ZERO, |stream| stream.state.counters.last_id);
     let id = match id {
         b"$" => last_id,
@@ -176,7 +180,9 @@ pub(crate) fn execute_xread(context: &mut Context<'_>, arguments: &[&[u8]]) -> R
     let streams = keys
         .iter()
         .zip(ids)
-        .map(|(key, id)| open_stream_read(context, key, id))
+        .map(|(key, id)| {
+            open_stream_read(context, key, id, context.options.blocking_mode == BlockingMode::Resumed)
+        })
         .collect::<Result<Vec<_>>>()?;
     let lookups = streams.iter().map(|read| {
         read.as_ref()
@@ -277,7 +283,7 @@ pub(crate) fn execute_xawait(context: &mut Context<'_>, arguments: &[&[u8]]) -> 
     let ReadArguments { member, keys, ids, .. } = ReadArguments::parse_arguments(arguments)?;
     let has_result = |context: &Context<'_>, key, id| {
         let (stream, id) = match member {
-            None => match open_stream_read(context, key, id)? {
+            None => match open_stream_read(context, key, id, true)? {
                 Some(read) => read,
                 None => return Ok(false),
             },

@@ -32,7 +32,7 @@ pub(super) enum Expected {
     Ordered(Vec<Vec<Reply>>),
     /// An array of these sorted tuples, flattened, in any order.
     Unordered(Vec<Vec<Reply>>),
-    /// One of these replies.
+    /// One of these replies. Errors are compared by their codes.
     Alternatives(Vec<Reply>),
     Transaction(Vec<Expected>),
 }
@@ -42,7 +42,10 @@ impl Expected {
         match (self, reply) {
             (Self::Exact(expected), _) => expected == reply,
             (Self::Range(low, high), Reply::Integer(number)) => (low..=high).contains(&number),
-            (Self::Alternatives(replies), _) => replies.contains(reply),
+            (Self::Alternatives(replies), _) => replies.iter().any(|other| {
+                other == reply
+                    || other.get_error_code().is_some_and(|code| reply.get_error_code() == Some(code))
+            }),
             (Self::Error(code), _) => reply.get_error_code() == Some(code),
             (Self::Ordered(tuples), Reply::Array(elements)) => {
                 // RESP3 nests each member with its score, and RESP2 does not.

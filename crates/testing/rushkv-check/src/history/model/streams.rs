@@ -155,6 +155,10 @@ impl<'a> Executor<'a, '_> {
     pub(super) fn execute_stream_command(&mut self, key: &'a str, words: &[&str]) -> Step {
         let (mut stream, exists) = match (self.get_value(key), words) {
             (Some(Value::Stream(stream)), _) => (stream.clone(), true),
+            // A read that is already blocked ignores a key of another type.
+            (Some(_), ["XREAD", ..]) => {
+                return Err(Expected::Alternatives(vec![WRONG_TYPE.build_example(), Reply::Null]));
+            }
             (Some(_), _) => return Err(WRONG_TYPE),
             (None, ["XGROUP", "DESTROY", ..]) => return Err(GENERIC_ERROR),
             (None, _) => (Stream::default(), false),

@@ -1,0 +1,24 @@
+# Deadlines of hash fields
+
+## Problem
+
+Sessions per device need `HEXPIRE`. Fourteen hash commands, scans, `DUMP`, `COPY` and `WATCH` must all agree on which fields exist, on every replica, and a hash without deadlines must cost no more.
+
+## Options
+
+| Option | Result |
+|---|---|
+| A deadline in each field's value, filtered by every reader | Changes the format of all hashes. `HLEN` and random samples need a scan, and a new primary with a slower clock would revive a field |
+| **The header has the count and range of the deadlines, and the first command after the earliest deletes the expired fields** | Chosen. It reuses the path of an expired key, so the clock rules hold and no reader changes |
+
+Deadlines are two more elements per field: one by name, one by time. The range in the header is exact, not a bound. With a bound, `SCAN` would list a key whose fields have all expired while `EXISTS` denies it.
+With the exact one, `Header::is_expired` covers that case, so key scans and the sweep needed no change.
+
+## What was nearly wrong
+
+The deletion is part of the command's write, which has a size limit. A million fields with one deadline beside a persistent one would have made the key unreadable for ever. So one command deletes at most 131,072,
+keeps that progress and fails. A hash whose fields have all expired is deleted whole at no cost.
+
+## Not built
+
+The sweep reads only headers, so it does not delete the expired fields of a hash that still has a live one. They wait for the next command on that key.
