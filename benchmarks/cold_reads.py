@@ -29,13 +29,16 @@ SERVER_COUNT = 3
 CACHED_WORKLOAD = ["--workload", REPOSITORY / "workloads/cached-reads.json"]
 
 
-def count_engine_reads(servers: list[Node]) -> int:
-    """Returns the number of read system calls that the load threads of `servers` have made."""
-    tasks = [task for server in servers for task in Path(f"/proc/{server.pid}/task").iterdir()]
-    counters = [
-        (task / "io").read_text().split() for task in tasks if (task / "comm").read_text() == "read\n"
+def count_device_bytes(servers: list[Node]) -> int:
+    """Returns the bytes that the event loops and the load threads of `servers` have read from the device."""
+    tasks = [
+        task
+        for server in servers
+        for task in Path(f"/proc/{server.pid}/task").iterdir()
+        if task.name == str(server.pid) or (task / "comm").read_text() == "read\n"
     ]
-    return sum(int(fields[fields.index("syscr:") + 1]) for fields in counters)
+    counters = [(task / "io").read_text().split() for task in tasks]
+    return sum(int(fields[fields.index("read_bytes:") + 1]) for fields in counters)
 
 
 def read_peak_mebibytes(cluster: DevCluster) -> int:
@@ -56,20 +59,20 @@ def measure_reads(arguments: argparse.Namespace, cluster: DevCluster) -> None:
     run_bench(arguments, cluster, [*cold, "--rate", rate // 2, "--duration", 4, "--seed", 0])
     alone = run_bench(arguments, cluster, [*cached, "--warmup", 1, "--duration", 2])
     old_seconds, old_metrics = read_thread_seconds(servers), fetch_metrics(servers)
-    old_read_count = count_engine_reads(servers)
+    old_byte_count = count_device_bytes(servers)
     with ThreadPoolExecutor() as executor:
         beside = executor.submit(run_bench, arguments, cluster, [*cached, "--duration", arguments.duration])
         result = run_bench(arguments, cluster, [*cold, "--duration", arguments.duration, "--rate", rate])
     seconds, metrics = read_thread_seconds(servers), fetch_metrics(servers)
     miss_count = metrics["cache_misses_total"] - old_metrics["cache_misses_total"]
-    reads_per_miss = (count_engine_reads(servers) - old_read_count) / miss_count
+    kilobytes_per_miss = (count_device_bytes(servers) - old_byte_count) / miss_count / 1000
     costs = {name: (seconds[name] - old_seconds[name]) / miss_count * 1e6 for name in sorted(seconds)}
     summary = ", ".join(f"{name} {cost:.0f}" for name, cost in costs.items() if cost >= 1)
     stored_bytes = sum(path.stat().st_size for path in cluster.directory.glob("server-0/engine/*.sst"))
     print(f"flat access: {format_latency(result)}")
     print(f"cached reads alone: {format_latency(alone)}")
     print(f"cached reads beside it: {format_latency(beside.result())}")
-    print(f"{miss_count:.0f} misses; per miss: {reads_per_miss:.2f} file reads, CPU microseconds {summary}")
+    print(f"{miss_count:.0f} misses; per miss: {kilobytes_per_miss:.1f} kB read, CPU microseconds {summary}")
     print(f"per server: {stored_bytes >> 20} MiB of tables, peak resident {read_peak_mebibytes(cluster)} MiB")
 
 

@@ -5,7 +5,7 @@
 
 use std::any::Any;
 
-use crate::storage::{DiskSpace, Scan, Storage, StorageError, StorageResult, Visit};
+use crate::storage::{DiskSpace, Engine, Scan, Storage, StorageError, StorageResult, Visit};
 use crate::{Instant, WallTime};
 
 /// Identifies a client connection. A driver never reuses an id within one run of a node.
@@ -39,6 +39,44 @@ impl SyncedWrite {
             let result = disk.write_at(&self.file_name, self.offset, &self.bytes);
             (self.finish)(self.bytes, result.and_then(|()| disk.sync_file(&self.file_name)))
         })
+    }
+}
+
+/// The result of a scan that never blocks. Unless it is complete, the keys that it has visited do not count.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ScanOutcome {
+    /// The scan has reached its end, or its visitor has stopped it.
+    Complete,
+    /// The driver reads what the scan lacks from the device, and then attempts it again.
+    Reading,
+    /// Only a blocking scan can do it.
+    Declined,
+}
+
+/// Attempts a forward scan within one object.
+pub type AttemptScan<'a> = &'a mut dyn FnMut(Scan<'_>, Visit<'_>) -> ScanOutcome;
+
+/// Independent scans of single objects. A driver can attempt them without blocking, so that their device reads overlap.
+pub trait ScanJob: Send {
+    /// Returns the number of scans.
+    fn get_scan_count(&self) -> usize;
+
+    /// Attempts the scan at `index` with at most one call of `attempt`.
+    fn attempt_scan(&mut self, index: usize, attempt: AttemptScan<'_>) -> ScanOutcome;
+
+    /// Performs the scans that are not complete, which needs `engine` and may block. Returns the output.
+    fn finish_job(self: Box<Self>, engine: Option<&dyn Engine>) -> JobOutput;
+}
+
+impl dyn ScanJob {
+    /// Returns a job that performs the remaining scans.
+    pub fn into_job(self: Box<Self>) -> Job {
+        Box::new(move |storage| self.finish_job(Some(storage.engine)))
+    }
+
+    /// Attempts each scan once, and returns whether all are complete.
+    pub fn attempt_all_scans(&mut self, attempt: AttemptScan<'_>) -> bool {
+        (0..self.get_scan_count()).all(|index| self.attempt_scan(index, attempt) == ScanOutcome::Complete)
     }
 }
 
@@ -125,9 +163,11 @@ pub trait Host {
         self.submit_job(JobLane::Log, write.into_job());
     }
 
-    /// Calls [`crate::storage::Engine::scan_cached_object`], or returns false.
-    fn scan_cached_object(&mut self, _scan: Scan<'_>, _visit: Visit<'_>) -> bool {
-        false
+    /// Runs `job` like one of [`JobLane::Read`]. With `may_run_inline`, the event loop may run it, and then returns its output at once
+    /// if it needs no device read.
+    fn run_scan_job(&mut self, job: Box<dyn ScanJob>, _may_run_inline: bool) -> Option<JobOutput> {
+        self.submit_job(JobLane::Read, job.into_job());
+        None
     }
 
     /// Calls [`crate::storage::Engine::record_backlog`].

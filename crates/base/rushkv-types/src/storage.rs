@@ -117,11 +117,6 @@ pub trait Engine {
     fn scan_until_deletions(&self, scan: Scan<'_>, visit: Visit<'_>) -> StorageResult<bool> {
         self.scan_range(scan, visit).map(|()| true)
     }
-    /// Like [`Self::scan_range`] for a forward scan within one object, but never blocks. Returns false,
-    /// possibly after some calls of `visit`, if the scan fails or needs the device.
-    fn scan_cached_object(&self, _scan: Scan<'_>, _visit: Visit<'_>) -> bool {
-        false
-    }
     /// Applies all `parts` as one atomic write, which is durable on success and absent after `NoSpace`. Parts keep
     /// the memory of a large write small. While `parts` runs, reads see the state before the write.
     fn write_parts(&self, parts: PartSource<'_>) -> StorageResult<()>;

@@ -48,6 +48,8 @@ pub struct StoreSettings {
     /// A request also runs in a job if the arguments of its write or its mutations exceed this size, or if it reads on
     /// after values of this size.
     pub max_inline_bytes: usize,
+    /// A turn with more loads than this leaves all of them to other threads.
+    pub max_inline_loads: usize,
     /// The number of log entries into which the write of a request that ran in a job is divided. At least 2.
     pub fragment_count: usize,
     /// The initial limit of the uncommitted fragments of a write. Other partitions queue behind them.
@@ -90,6 +92,7 @@ impl Default for StoreSettings {
             sweep_headers: 512,
             max_inline_work: 16_384,
             max_inline_bytes: 2 << 20,
+            max_inline_loads: 32,
             fragment_count: 192,
             fragment_window_bytes: 1 << 20,
         }

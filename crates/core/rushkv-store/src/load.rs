@@ -4,7 +4,7 @@
 //! newer knowledge, and the merge ignores those parts. See [`crate::pin`].
 
 use rushkv_commands::{Header, Key, Keyspace};
-use rushkv_types::driver::Host;
+use rushkv_types::driver::{AttemptScan, ScanOutcome};
 use rushkv_types::storage::{Engine, Scan, StorageResult, Visit};
 use rushkv_types::{ReplicaId, Version};
 
@@ -22,7 +22,7 @@ const MAX_PAGE_BYTES: usize = 2 << 20;
 const MAX_READ_AHEAD_ELEMENT_BYTES: usize = if cfg!(test) { 4 << 10 } else { 128 << 10 };
 /// An estimate of the memory of a chunk's entry, without its key and value.
 const ENTRY_OVERHEAD_BYTES: usize = 24;
-/// The event loop leaves a larger object to a job.
+/// A larger object is left to a blocking read, and so never occupies the event loop.
 const MAX_INLINE_BYTES: usize = 128 << 10;
 
 /// Up to `limit` elements from one end of `start..end`.
@@ -134,26 +134,31 @@ impl Load {
         self.read_scan(|scan, visit| engine.scan_range(scan, visit), replica, whole_load_elements)
     }
 
-    /// Like [`Self::read_engine`], but on the event loop. Returns `None` if a job must do it, which also reports errors.
-    pub fn read_inline(
+    /// Like [`Self::read_engine`], but never blocks. It declines in order to report an error.
+    pub fn attempt_read(
         &self,
-        host: &mut dyn Host,
+        attempt: AttemptScan<'_>,
         replica: ReplicaId,
         whole_load_elements: usize,
-    ) -> Option<Loaded> {
+    ) -> Result<Loaded, ScanOutcome> {
         if self.page.as_ref().is_some_and(|page| page.is_reverse) {
-            return None;
+            return Err(ScanOutcome::Declined);
         }
-        let mut is_complete = false;
+        let (mut outcome, mut byte_count) = (ScanOutcome::Declined, 0);
         let run_scan = |scan: Scan<'_>, visit: Visit<'_>| {
-            let mut byte_count = 0;
-            is_complete = host.scan_cached_object(scan, &mut |key, value| {
+            outcome = attempt(scan, &mut |key, value| {
                 byte_count += key.len() + value.len();
                 byte_count <= MAX_INLINE_BYTES && visit(key, value)
-            }) && byte_count <= MAX_INLINE_BYTES;
+            });
             Ok(())
         };
-        self.read_scan(run_scan, replica, whole_load_elements).ok().filter(|_| is_complete)
+        let loaded = self.read_scan(run_scan, replica, whole_load_elements);
+        match outcome {
+            ScanOutcome::Complete => {
+                loaded.ok().filter(|_| byte_count <= MAX_INLINE_BYTES).ok_or(ScanOutcome::Declined)
+            }
+            _ => Err(outcome),
+        }
     }
 
     fn read_scan(

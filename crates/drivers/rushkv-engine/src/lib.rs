@@ -28,6 +28,7 @@ use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::{fs, io};
 
+use rushkv_runtime::{DeviceEngine, FetchedBlocks};
 use rushkv_types::storage::{
     AppendPart, Engine, PartSource, Scan, SnapshotId, StorageError, StorageResult, Visit,
 };
@@ -51,8 +52,10 @@ const MAX_SKIPPED_ENTRIES: u64 = 4_096;
 /// The settings of a [`RocksEngine`].
 #[derive(Clone, Copy, Debug)]
 pub struct EngineSettings {
-    /// The memory for indexes, filters and blocks. RocksDB's block cache gets one half, and the table reader the other.
+    /// The size of RocksDB's block cache, which serves the scans that the table reader does not.
     pub block_cache_bytes: usize,
+    /// The most memory for the indexes and filters of the table reader. It takes only what loads have needed.
+    pub metadata_bytes: usize,
     /// The size of the largest usual write, from which the size of a compaction follows.
     pub checkpoint_bytes: u64,
     /// Keep tables out of the page cache, so that the memory budget covers all cached data. It is off by default,
@@ -97,7 +100,7 @@ impl RocksEngine {
         damage::check_current_file(path)?;
         marker.recover_manifest()?;
         let import_options = build_options(settings);
-        let tables = Arc::new(TableReader::new(settings.block_cache_bytes / 2, settings.uses_direct_io));
+        let tables = Arc::new(TableReader::new(settings.metadata_bytes, settings.uses_direct_io));
         let pacer = Pacer::new();
         let database =
             Box::new(shallow_levels::open_database(path, &import_options, &pacer).map_err(convert_error)?);
@@ -148,6 +151,12 @@ impl Drop for RocksEngine {
     }
 }
 
+impl DeviceEngine for RocksEngine {
+    fn scan_fetched_object(&self, scan: Scan<'_>, blocks: &mut FetchedBlocks, visit: Visit<'_>) -> bool {
+        tables::is_object_scan(scan) && self.tables.scan_fetched_object(scan, blocks, visit)
+    }
+}
+
 impl Engine for RocksEngine {
     fn get_value(&self, key: &[u8]) -> StorageResult<Option<Vec<u8>>> {
         self.database.get(key).map_err(convert_error)
@@ -159,10 +168,6 @@ impl Engine for RocksEngine {
 
     fn scan_until_deletions(&self, scan: Scan<'_>, visit: Visit<'_>) -> StorageResult<bool> {
         self.scan_tables(scan, MAX_SKIPPED_ENTRIES, visit)
-    }
-
-    fn scan_cached_object(&self, scan: Scan<'_>, visit: Visit<'_>) -> bool {
-        tables::is_object_scan(scan) && self.tables.scan_object_inline(scan, visit)
     }
 
     fn write_parts(&self, parts: PartSource<'_>) -> StorageResult<()> {

@@ -95,7 +95,7 @@ pub(super) fn build_checkpoint_options() -> Options {
 pub(super) fn set_read_options(options: &mut Options, settings: EngineSettings) {
     let mut table = build_table_format();
     // This cache has no locks, which a preempted background thread could hold.
-    table.set_block_cache(&Cache::new_hyper_clock_cache(settings.block_cache_bytes / 2, 0));
+    table.set_block_cache(&Cache::new_hyper_clock_cache(settings.block_cache_bytes, 0));
     // Partitioned indexes and filters keep a cache miss small when the data is much larger than the memory.
     table.set_index_type(BlockBasedIndexType::TwoLevelIndexSearch);
     table.set_partition_filters(true);

@@ -12,8 +12,12 @@ use rust_rocksdb::{CompactionOptions, DB, Options};
 type Model = BTreeMap<Vec<u8>, Vec<u8>>;
 
 /// Shards have 32 KiB at first.
-const SETTINGS: EngineSettings =
-    EngineSettings { block_cache_bytes: 8 << 20, checkpoint_bytes: 2 << 10, uses_direct_io: false };
+const SETTINGS: EngineSettings = EngineSettings {
+    block_cache_bytes: 4 << 20,
+    metadata_bytes: 4 << 20,
+    checkpoint_bytes: 2 << 10,
+    uses_direct_io: false,
+};
 const LAST_LEVEL: i32 = 127;
 const KEY_COUNT: u64 = 600;
 const VALUE_BYTES: u64 = 2_000;

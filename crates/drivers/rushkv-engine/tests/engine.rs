@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use rushkv_engine::{EngineSettings, RocksEngine};
+use rushkv_runtime::{DeviceEngine, FetchedBlocks};
 use rushkv_store::MemoryEngine;
 use rushkv_types::Random;
 use rushkv_types::storage::{AppendPart, Engine, OBJECT_PREFIX_BYTES, Scan, SnapshotId, WriteBatch};
@@ -13,8 +14,12 @@ use rustix::fs::{Advice, fadvise};
 
 type Model = BTreeMap<Vec<u8>, Vec<u8>>;
 
-const SETTINGS: EngineSettings =
-    EngineSettings { block_cache_bytes: 8 << 20, checkpoint_bytes: 4 << 20, uses_direct_io: false };
+const SETTINGS: EngineSettings = EngineSettings {
+    block_cache_bytes: 4 << 20,
+    metadata_bytes: 4 << 20,
+    checkpoint_bytes: 4 << 20,
+    uses_direct_io: false,
+};
 
 /// Half of the keys are about as long as an object prefix, so that some scans stay within one prefix.
 fn draw_key(random: &mut Random) -> Vec<u8> {
@@ -210,7 +215,7 @@ fn scan_object(engine: &RocksEngine, index: u32, is_inline: bool) -> Option<Vec<
         true
     };
     let is_complete = match is_inline {
-        true => engine.scan_cached_object(scan, &mut collect_value),
+        true => engine.scan_fetched_object(scan, &mut FetchedBlocks::default(), &mut collect_value),
         false => engine.scan_range(scan, &mut collect_value).is_ok(),
     };
     is_complete.then_some(values)

@@ -11,8 +11,12 @@ const FILE_LIMIT: u64 = 512;
 /// Each value fills a table.
 const KEY_COUNT: u16 = 600;
 const VALUE_BYTES: usize = 20_000;
-const SETTINGS: EngineSettings =
-    EngineSettings { block_cache_bytes: 8 << 20, checkpoint_bytes: 1 << 10, uses_direct_io: false };
+const SETTINGS: EngineSettings = EngineSettings {
+    block_cache_bytes: 4 << 20,
+    metadata_bytes: 4 << 20,
+    checkpoint_bytes: 1 << 10,
+    uses_direct_io: false,
+};
 
 fn build_key(index: u16) -> Vec<u8> {
     [&[1; OBJECT_PREFIX_BYTES - 2][..], &index.to_be_bytes()].concat()

@@ -1,13 +1,17 @@
 //! Compares the scans within one object, which read the table files directly, with a model.
 
+use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::fs::OpenOptions;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use rushkv_engine::{EngineSettings, RocksEngine};
+use rushkv_runtime::ScanRunner;
 use rushkv_types::Random;
+use rushkv_types::driver::{AttemptScan, JobOutput, ScanJob, ScanOutcome};
 use rushkv_types::storage::{Engine, OBJECT_PREFIX_BYTES, Scan, StorageError, WriteBatch};
 use tempfile::TempDir;
 
@@ -27,20 +31,60 @@ fn get_element_count(object: u64) -> u64 {
     if object.is_multiple_of(LARGE_OBJECT_INTERVAL) { 600 } else { 1 + object % 5 }
 }
 
+fn push_entry(entries: &mut Entries, limit: usize, key: &[u8], value: &[u8]) -> bool {
+    entries.push((key.to_vec(), value.to_vec()));
+    entries.len() < limit
+}
+
+/// Collects the first `limit` entries of `keys`, without a blocking scan.
+struct EntryScan {
+    keys: Range<Vec<u8>>,
+    limit: usize,
+    entries: Entries,
+}
+
+impl ScanJob for EntryScan {
+    fn get_scan_count(&self) -> usize {
+        1
+    }
+
+    fn attempt_scan(&mut self, _: usize, attempt: AttemptScan<'_>) -> ScanOutcome {
+        self.entries.clear();
+        let scan = Scan { start: &self.keys.start, end: &self.keys.end, is_reverse: false, snapshot: None };
+        attempt(scan, &mut |key, value| push_entry(&mut self.entries, self.limit, key, value))
+    }
+
+    fn finish_job(self: Box<Self>, _: Option<&dyn Engine>) -> JobOutput {
+        Box::new(self.entries)
+    }
+}
+
 struct Fixture {
-    engine: RocksEngine,
+    runner: RefCell<ScanRunner>,
+    engine: Arc<RocksEngine>,
     directory: TempDir,
     model: BTreeMap<Vec<u8>, Vec<u8>>,
     random: Random,
 }
 
 impl Fixture {
-    fn new(block_cache_bytes: usize, uses_direct_io: bool) -> Self {
+    fn new(metadata_bytes: usize, uses_direct_io: bool) -> Self {
         // A file system in memory does not support reads that fail instead of blocking.
         let directory = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
-        let settings = EngineSettings { block_cache_bytes, checkpoint_bytes: 4 << 20, uses_direct_io };
-        let engine = RocksEngine::open(directory.path(), settings).unwrap();
-        Self { engine, directory, model: BTreeMap::new(), random: Random::new(1) }
+        let settings = EngineSettings {
+            block_cache_bytes: 4 << 20,
+            metadata_bytes,
+            checkpoint_bytes: 4 << 20,
+            uses_direct_io,
+        };
+        let engine = Arc::new(RocksEngine::open(directory.path(), settings).unwrap());
+        Self {
+            runner: RefCell::new(ScanRunner::new(engine.clone(), true)),
+            engine,
+            directory,
+            model: BTreeMap::new(),
+            random: Random::new(1),
+        }
     }
 
     /// Sets or deletes `percent` of the elements in `keys`, and returns the batch that does so.
@@ -84,16 +128,16 @@ impl Fixture {
         limit: usize,
     ) -> (Result<Entries, StorageError>, Option<Entries>) {
         let scan = Scan { start: &keys.start, end: &keys.end, is_reverse: false, snapshot: None };
-        let push_entry = |entries: &mut Entries, key: &[u8], value: &[u8]| {
-            entries.push((key.to_vec(), value.to_vec()));
-            entries.len() < limit
-        };
-        let (mut entries, mut inline_entries) = (Vec::new(), Vec::new());
-        let result = self.engine.scan_range(scan, &mut |key, value| push_entry(&mut entries, key, value));
-        let is_inline = self
-            .engine
-            .scan_cached_object(scan, &mut |key, value| push_entry(&mut inline_entries, key, value));
-        (result.map(|()| entries), is_inline.then_some(inline_entries))
+        let mut entries = Vec::new();
+        let result =
+            self.engine.scan_range(scan, &mut |key, value| push_entry(&mut entries, limit, key, value));
+        let attempted = self.runner.borrow_mut().run_job(Box::new(EntryScan {
+            keys: keys.clone(),
+            limit,
+            entries: Vec::new(),
+        }));
+        let inline_entries = *attempted.job.finish_job(None).downcast().unwrap();
+        (result.map(|()| entries), (!attempted.has_declined_scan).then_some(inline_entries))
     }
 
     /// Scans every object in `objects`, and returns the percentage of inline scans that were not declined.
@@ -135,12 +179,12 @@ impl Fixture {
 #[test]
 fn scans_match_the_model_before_during_and_after_a_compaction() {
     // The second budget has no room for any partition.
-    for (block_cache_bytes, uses_direct_io) in [(8 << 20, false), (64, false), (8 << 20, true)] {
-        let mut fixture = Fixture::new(block_cache_bytes, uses_direct_io);
+    for (metadata_bytes, uses_direct_io) in [(8 << 20, false), (64, false), (8 << 20, true)] {
+        let mut fixture = Fixture::new(metadata_bytes, uses_direct_io);
         let check_all_objects = |fixture: &mut Fixture| {
             let inline_percent =
                 fixture.check_objects(0..if uses_direct_io { 600 } else { OBJECT_COUNT + 1 });
-            assert!(uses_direct_io || inline_percent >= 90, "only {inline_percent}% of the scans ran inline");
+            assert!(inline_percent >= 90, "only {inline_percent}% of the scans ran inline");
         };
         fixture.import_objects();
         check_all_objects(&mut fixture);

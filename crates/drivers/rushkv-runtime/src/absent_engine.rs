@@ -32,3 +32,5 @@ impl Engine for AbsentEngine {
         0
     }
 }
+
+impl crate::DeviceEngine for AbsentEngine {}

@@ -12,8 +12,10 @@ use crate::write_ring::WriteRing;
 use anyhow::{anyhow, bail};
 use mio::{Events, Poll, Waker};
 use rushkv_metrics::Report;
-use rushkv_types::driver::{ConnectionId, Event, FrameLane, Host, Job, JobLane, Node, SyncedWrite};
-use rushkv_types::storage::{DiskSpace, Engine, Scan, SpaceLevel, StorageError, Visit};
+use rushkv_types::driver::{
+    ConnectionId, Event, FrameLane, Host, Job, JobLane, JobOutput, Node, ScanJob, SyncedWrite,
+};
+use rushkv_types::storage::{DiskSpace, Engine, SpaceLevel, StorageError};
 use rushkv_types::{CLIENT_TIME_PER_TURN, Duration, Instant, LARGE_OUTPUT_BYTES, TurnShare, WallTime};
 
 use crate::affinity::LoopCpu;
@@ -27,6 +29,7 @@ use crate::mailbox::{Mailbox, Message};
 use crate::metrics::{Counters, LogWriteTimer};
 
 use crate::peers::Peers;
+use crate::scan_jobs::ScanJobs;
 use crate::security::Security;
 use crate::space::SpaceMonitor;
 use crate::stream::ReadBuffers;
@@ -64,8 +67,8 @@ pub struct DriverSettings {
     pub loop_cpu: Option<LoopCpu>,
     /// Reserve any core for the event loop while it is busy.
     pub reserves_busy_cpu: bool,
-    /// Submit log writes from the event loop instead of the log thread, which saves a sixth of a core at full load and
-    /// shortens the tail of writes. See `journal/throughput.md`.
+    /// Submit log writes and loads through io_uring instead of blocking a thread for each. That saves a sixth of a core at full
+    /// load, and shortens the tail of writes. See `journal/throughput.md` and `journal/device-reads.md`.
     pub uses_io_uring: bool,
     /// The source of [`Host::get_disk_space`].
     pub space_monitor: Option<SpaceMonitor>,
@@ -111,6 +114,7 @@ struct RuntimeHost {
     clients: Clients,
     lanes: Lanes,
     engine: Arc<dyn Engine + Send + Sync>,
+    scan_jobs: ScanJobs,
     disk_faults: Arc<DiskFaults>,
     space_monitor: Option<SpaceMonitor>,
     ring: Option<WriteRing>,
@@ -154,8 +158,8 @@ impl Host for RuntimeHost {
         }
     }
 
-    fn scan_cached_object(&mut self, scan: Scan<'_>, visit: Visit<'_>) -> bool {
-        !self.disk_faults.is_active() && self.engine.scan_cached_object(scan, visit)
+    fn run_scan_job(&mut self, job: Box<dyn ScanJob>, may_run_inline: bool) -> Option<JobOutput> {
+        self.scan_jobs.start_job(job, may_run_inline && !self.disk_faults.is_active(), &self.lanes)
     }
 
     fn record_engine_backlog(&mut self) {
@@ -272,6 +276,7 @@ impl Driver {
             ),
             lanes: Lanes::new(storage, &mailbox, &disk_faults),
             engine: storage.engine.clone(),
+            scan_jobs: ScanJobs::new(storage.engine.clone(), settings.uses_io_uring, registry)?,
             disk_faults,
             space_monitor: settings.space_monitor,
             ring: ring.transpose()?,
@@ -329,6 +334,7 @@ impl Driver {
             self.host.should_flush_peers_first = false;
             self.host.peers.flush_connections(&mut self.host.counters);
             self.host.clients.submit_transfers();
+            node_deadline = node_deadline.min(self.host.scan_jobs.submit_reads());
             let duration = read_clock() - start_time;
             let client_duration = client_duration + std::mem::take(&mut self.host.large_output_duration);
             self.client_share.record_turn(duration.saturating_sub(client_duration), CLIENT_TIME_PER_TURN);
@@ -391,6 +397,9 @@ impl Driver {
             Some(Ok(output)) => node.handle_event(host, Event::JobFinished(output)),
             Some(Err(write)) => host.lanes.submit_job(JobLane::Log, write.into_job()),
             None => {}
+        }
+        while let Some(output) = host.scan_jobs.poll_job(&host.lanes) {
+            node.handle_event(host, Event::JobFinished(output));
         }
         self.mailbox.take_messages(&mut self.messages);
         for message in self.messages.drain(..) {

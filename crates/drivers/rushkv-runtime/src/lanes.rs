@@ -3,11 +3,12 @@
 use std::sync::Arc;
 
 use rushkv_types::driver::{Job, JobLane};
-use rushkv_types::storage::{Engine, Storage};
+use rushkv_types::storage::Storage;
 
 use crate::delays::DelayLogger;
 use crate::disk::FileDisk;
 use crate::faults::DiskFaults;
+use crate::fetched_blocks::DeviceEngine;
 use crate::idle_priority::IdlePriority;
 use crate::mailbox::{Mailbox, Message};
 use crate::system::read_clock;
@@ -19,7 +20,7 @@ pub struct SharedStorage {
     /// The log directory.
     pub disk: Arc<FileDisk>,
     /// The key-value engine.
-    pub engine: Arc<dyn Engine + Send + Sync>,
+    pub engine: Arc<dyn DeviceEngine>,
 }
 
 impl SharedStorage {

@@ -15,6 +15,7 @@ mod delays;
 mod disk;
 mod event_loop;
 mod faults;
+mod fetched_blocks;
 pub mod http;
 mod idle_priority;
 mod lanes;
@@ -26,6 +27,8 @@ mod metrics;
 mod monitoring;
 
 mod peers;
+mod scan_jobs;
+mod scan_runner;
 pub mod security;
 mod space;
 mod stream;
@@ -38,6 +41,7 @@ pub use affinity::{LoopCpu, list_allowed_cpus, set_allowed_cpus};
 pub use data_directory::DataDirectory;
 pub use disk::{DAMAGE_ERRNOS, DIRECT_ALIGNMENT, FileDisk, is_unreadable};
 pub use event_loop::{Driver, DriverHandle, DriverSettings, SHUTDOWN_TIMEOUT};
+pub use fetched_blocks::{BlockId, BlockRead, BlockState, DeviceEngine, FetchedBlocks};
 pub use idle_priority::{IdlePriority, are_cores_saturated, enable_idle_priority, get_starvation_count};
 pub use lanes::SharedStorage;
 pub use listener::{
@@ -47,6 +51,7 @@ pub use listener::{
 pub use locked_file::LockedFile;
 pub use logging::LogWriter;
 pub use monitoring::serve_monitoring;
+pub use scan_runner::{AttemptedJob, ScanRunner};
 pub use space::{SpaceMonitor, compute_working_bytes, read_free_bytes};
 pub use stream::{MAX_TLS_HANDSHAKE_BYTES, ReadBuffers, Stream};
 pub use system::{

@@ -19,20 +19,30 @@ use crate::system::read_clock;
 
 /// Larger writes go to the log thread, so that the event loop does not copy them.
 const MAX_WRITE_BYTES: usize = 256 << 10;
-const RESUBMIT_INTERVAL: Duration = Duration::from_millis(1);
+pub(crate) const RESUBMIT_INTERVAL: Duration = Duration::from_millis(1);
 
 /// Fails if the kernel lacks io_uring, or forbids it to this process.
 pub fn check_io_uring() -> io::Result<()> {
-    create_ring().map(drop)
+    create_ring(1).map(drop)
 }
 
-fn create_ring() -> io::Result<IoUring> {
-    let ring = IoUring::builder().setup_coop_taskrun().build(1);
+pub(crate) fn create_ring(entry_count: u32) -> io::Result<IoUring> {
+    let ring = IoUring::builder().setup_coop_taskrun().build(entry_count);
     let ring = ring.map_err(|error| io::Error::other(format!("io_uring is unavailable: {error}")))?;
     // The kernel's worker threads would otherwise ignore the cores to which this process is restricted.
     let cpus = list_allowed_cpus().map_err(io::Error::other)?;
     ring.submitter().register_iowq_aff(&build_libc_set(&cpus))?;
     Ok(ring)
+}
+
+/// Submits the queued entries of `ring`, and waits for `completion_count` completions unless it is interrupted. Returns whether
+/// the kernel has accepted all entries. Others stay in the queue.
+pub(crate) fn submit_entries(ring: &mut IoUring, completion_count: usize) -> bool {
+    if let Err(error) = ring.submit_and_wait(completion_count) {
+        let is_transient = matches!(error.raw_os_error(), Some(libc::EAGAIN | libc::EINTR | libc::EBUSY));
+        assert!(is_transient, "io_uring refused a submission: {error}");
+    }
+    ring.submission().is_empty()
 }
 
 /// Runs one [`SyncedWrite`] at a time.
@@ -49,7 +59,7 @@ pub(crate) struct WriteRing {
 impl WriteRing {
     /// Creates a ring whose completions wake the poll of `registry`.
     pub fn new(disk: Arc<FileDisk>, faults: Arc<DiskFaults>, registry: &Registry) -> io::Result<Self> {
-        let ring = create_ring()?;
+        let ring = create_ring(1)?;
         registry.register(&mut SourceFd(&ring.as_raw_fd()), Source::Mailbox.into(), Interest::READABLE)?;
         let buffer = vec![0; MAX_WRITE_BYTES + DIRECT_ALIGNMENT].leak();
         let start = buffer.as_ptr().addr().wrapping_neg() % DIRECT_ALIGNMENT;
@@ -87,11 +97,7 @@ impl WriteRing {
 
     /// An entry that the kernel does not accept stays in the submission queue, and is submitted again later.
     fn submit_queued_entry(&mut self) {
-        if let Err(error) = self.ring.submit() {
-            let is_transient = matches!(error.raw_os_error(), Some(libc::EAGAIN | libc::EINTR | libc::EBUSY));
-            assert!(is_transient, "io_uring refused a log write: {error}");
-        }
-        let is_accepted = self.ring.submission().is_empty();
+        let is_accepted = submit_entries(&mut self.ring, 0);
         self.resubmit_at = if is_accepted { Instant::NEVER } else { read_clock() + RESUBMIT_INTERVAL };
     }
 

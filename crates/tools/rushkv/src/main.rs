@@ -60,8 +60,12 @@ enum Command {
 
 /// Creates the engine in which a restore rebuilds one partition.
 fn open_scratch_engine(directory: &Path) -> StorageResult<Box<dyn Engine>> {
-    let settings =
-        EngineSettings { block_cache_bytes: 8 << 20, checkpoint_bytes: 16 << 20, uses_direct_io: false };
+    let settings = EngineSettings {
+        block_cache_bytes: 4 << 20,
+        metadata_bytes: 4 << 20,
+        checkpoint_bytes: 16 << 20,
+        uses_direct_io: false,
+    };
     Ok(Box::new(RocksEngine::open(directory, settings)?))
 }
 

@@ -276,8 +276,12 @@ fn backup_names_an_inconsistent_collection_and_stops_no_server() {
     let servers = ["server-0", "server-1", "server-2"];
     cluster.kill_nodes(&servers).unwrap();
     for server in servers {
-        let settings =
-            EngineSettings { block_cache_bytes: 8 << 20, checkpoint_bytes: 4 << 20, uses_direct_io: false };
+        let settings = EngineSettings {
+            block_cache_bytes: 4 << 20,
+            metadata_bytes: 4 << 20,
+            checkpoint_bytes: 4 << 20,
+            uses_direct_io: false,
+        };
         let engine = RocksEngine::open(&cluster.get_node(server).data_dir.join("engine"), settings).unwrap();
         let mut batch = WriteBatch::default();
         let mut delete_field = |key: &[u8], value: &[u8]| {

@@ -21,8 +21,12 @@ use rushkv_types::{EntryId, PartitionId, Random, StoreInfo, compute_slot};
 const SERVERS: [&str; 3] = ["server-0", "server-1", "server-2"];
 const KEY_COUNT: u64 = 160;
 const PARTITION_COUNT: usize = 32;
-const ENGINE_SETTINGS: EngineSettings =
-    EngineSettings { block_cache_bytes: 8 << 20, checkpoint_bytes: 4 << 20, uses_direct_io: false };
+const ENGINE_SETTINGS: EngineSettings = EngineSettings {
+    block_cache_bytes: 4 << 20,
+    metadata_bytes: 4 << 20,
+    checkpoint_bytes: 4 << 20,
+    uses_direct_io: false,
+};
 
 /// Returns about 48 kB that no compaction can compress, so that the keys fill several shards.
 fn build_value(index: u64) -> String {

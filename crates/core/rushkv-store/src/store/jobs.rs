@@ -9,7 +9,7 @@ use rushkv_types::storage::{Engine, StorageResult};
 use rushkv_types::{Duration, Instant, JobProgress, PartitionId, Version};
 
 use super::fragmenting::FragmentedWrite;
-use super::loads::LoadJobResult;
+use super::loads::LoadJob;
 use super::offload::RequestResult;
 use super::{Store, get_partition, get_partition_mut};
 use crate::cache::Cache;
@@ -28,7 +28,7 @@ const URGENT_SWEEP_INTERVAL: Duration = Duration::from_millis(1);
 pub(super) enum Completion {
     /// A cache, and the request that was executed on it, if any.
     Opened(Promotion, Box<Cache>, Option<Box<RequestResult>>),
-    Loaded(LoadJobResult),
+    Loaded(Box<LoadJob>),
     KeysScanned(Promotion, Ticket, KeyPage),
     Swept(Promotion, Ticket, SweepPage),
     KeysLoaded(Promotion, Vec<(Load, Loaded)>),
@@ -136,7 +136,7 @@ impl Store {
             Ok(Ok(Completion::Opened(promotion, cache, execution))) => {
                 self.open_partition(host, promotion, cache, execution)
             }
-            Ok(Ok(Completion::Loaded(result))) => self.finish_load_job(result),
+            Ok(Ok(Completion::Loaded(result))) => self.finish_load_job(*result),
             Ok(Ok(Completion::KeysScanned(promotion, ticket, page))) => {
                 // The page of a cancelled scan is incomplete.
                 let is_cancelled =

@@ -4,9 +4,10 @@ use std::collections::VecDeque;
 
 use rushkv_types::JobProgress;
 use rushkv_types::PartitionId;
-use rushkv_types::driver::{Host, JobLane};
+use rushkv_types::driver::{AttemptScan, Host, JobOutput, ScanJob, ScanOutcome};
+use rushkv_types::storage::{Engine, StorageResult};
 
-use super::jobs::{Completion, submit_job};
+use super::jobs::Completion;
 use super::{Store, get_partition, get_partition_mut};
 use crate::load::{Load, Loaded};
 use crate::load_memory::{LoadCharge, LoadMemory};
@@ -16,10 +17,8 @@ use crate::{Call, Ticket};
 /// The loads of one turn are spread over this many jobs, so that a slow read delays few others.
 const LOAD_JOBS_PER_TURN: usize = 8;
 const MAX_LOADS_PER_JOB: usize = 32;
-/// A turn with more loads than this leaves all of them to jobs. The event loop is then busy.
-const MAX_INLINE_LOADS: usize = 32;
-/// While loads need no device read, waking a thread for fewer than this many costs more than it saves.
-const MIN_CACHED_LOADS_PER_JOB: usize = 16;
+/// Waking a thread for fewer loads than this costs more than it saves. Their device reads overlap.
+const MIN_LOADS_PER_JOB: usize = 16;
 /// Enough to occupy every thread of the read lane. Further loads wait in the store, which can still reorder them.
 const MAX_SUBMITTED_LOADS: usize = 512;
 
@@ -37,8 +36,6 @@ pub(super) struct LoadQueue {
     submitted_count: usize,
     /// A job has returned loads to the front of the queue, which may have passed older ones.
     is_unsorted: bool,
-    /// The last attempt to run loads on the event loop completed all of them.
-    are_cached: bool,
     /// The job that may exceed the budget of `memory` is in flight.
     has_overdraft_job: bool,
     memory: LoadMemory,
@@ -50,22 +47,79 @@ impl LoadQueue {
             queue: VecDeque::new(),
             submitted_count: 0,
             is_unsorted: false,
-            are_cached: false,
             has_overdraft_job: false,
             memory: LoadMemory::new(budget_bytes),
         }
     }
 }
 
-/// The output of a job of loads.
-pub(super) struct LoadJobResult {
-    results: Vec<(QueuedLoad, Loaded)>,
-    /// The loads that the job has left out for lack of memory.
-    remaining_loads: Vec<QueuedLoad>,
+enum LoadState {
+    Unread,
+    Loaded(Loaded),
+    /// The job has left the load out for lack of memory.
+    Skipped,
+}
+
+/// A job of loads, and then its output.
+pub(super) struct LoadJob {
+    loads: Vec<(QueuedLoad, LoadState)>,
+    whole_load_elements: usize,
+    /// The size from which the job starts no further load.
+    max_bytes: usize,
     has_overdraft: bool,
-    _charge: LoadCharge,
+    memory: LoadMemory,
+    charge: LoadCharge,
     /// The job counts as unfinished until its output has been handled.
-    _progress: JobProgress,
+    progress: JobProgress,
+}
+
+impl LoadJob {
+    /// Performs the load at `index` with `read_load`, unless it is finished or the memory is exhausted.
+    fn run_load<E>(
+        &mut self,
+        index: usize,
+        read_load: impl FnOnce(&QueuedLoad, usize) -> Result<Loaded, E>,
+    ) -> Result<(), E> {
+        let (queued, state @ LoadState::Unread) = &mut self.loads[index] else { return Ok(()) };
+        if self.charge.get_byte_count() > self.max_bytes
+            || (!self.has_overdraft && self.memory.is_over_budget())
+        {
+            *state = LoadState::Skipped;
+            return Ok(());
+        }
+        self.progress.begin_step();
+        let loaded = read_load(queued, self.whole_load_elements)?;
+        self.charge.add_bytes(loaded.get_byte_count());
+        *state = LoadState::Loaded(loaded);
+        Ok(())
+    }
+}
+
+impl ScanJob for LoadJob {
+    fn get_scan_count(&self) -> usize {
+        self.loads.len()
+    }
+
+    fn attempt_scan(&mut self, index: usize, attempt: AttemptScan<'_>) -> ScanOutcome {
+        let result = self.run_load(index, |queued, whole_load_elements| {
+            queued.load.attempt_read(attempt, queued.promotion.replica, whole_load_elements)
+        });
+        if result == Err(ScanOutcome::Declined) && self.loads.len() == 1 {
+            // The wait for a thread is no step that could hang.
+            self.progress.run_step(|| ());
+        }
+        result.err().unwrap_or(ScanOutcome::Complete)
+    }
+
+    fn finish_job(mut self: Box<Self>, engine: Option<&dyn Engine>) -> JobOutput {
+        let result = (0..self.loads.len()).try_for_each(|index| {
+            self.run_load(index, |queued, whole_load_elements| {
+                let engine = engine.expect("a job with an unread load gets the engine");
+                queued.load.read_engine(engine, queued.promotion.replica, whole_load_elements)
+            })
+        });
+        Box::<StorageResult<Completion>>::new(result.map(|()| Completion::Loaded(self)))
+    }
 }
 
 impl Store {
@@ -100,30 +154,11 @@ impl Store {
             > self.settings.get_max_inline_load_bytes()
     }
 
-    /// Performs the queued loads that need no device read, which saves each of them two wake-ups of a thread. Returns
-    /// whether there were any.
-    pub(super) fn run_inline_loads(&mut self, host: &mut dyn Host) -> bool {
-        let queued_count = self.loads.queue.len();
-        if !(1..=MAX_INLINE_LOADS).contains(&queued_count) {
-            return false;
-        }
-        for _ in 0..queued_count {
-            let queued = self.loads.queue.pop_front().expect("each queued load is visited once");
-            match queued.load.read_inline(host, queued.promotion.replica, self.settings.whole_load_elements) {
-                Some(loaded) => self.finish_load(queued.promotion, queued.load, loaded),
-                None => self.loads.queue.push_back(queued),
-            }
-        }
-        let loaded_count = queued_count - self.loads.queue.len();
-        self.statistics.inline_load_count += loaded_count as u64;
-        self.loads.are_cached = loaded_count == queued_count;
-        loaded_count > 0
-    }
-
-    pub(super) fn submit_loads(&mut self, host: &mut dyn Host) {
+    /// Starts the queued loads, and returns whether any has already finished.
+    pub(super) fn submit_loads(&mut self, host: &mut dyn Host) -> bool {
         let has_overdraft = self.loads.memory.is_over_budget();
         if self.loads.queue.is_empty() || (has_overdraft && self.loads.has_overdraft_job) {
-            return;
+            return false;
         }
         // What a request loads stays pinned until all older requests have finished.
         if std::mem::take(&mut self.loads.is_unsorted) {
@@ -135,24 +170,49 @@ impl Store {
         };
         let loads: Vec<_> = std::iter::from_fn(|| self.pop_needed_load()).take(max_count).collect();
         self.loads.submitted_count += loads.len();
-        let min_job_size = if self.loads.are_cached { MIN_CACHED_LOADS_PER_JOB } else { 1 };
+        // A few loads are cheapest on the event loop, where each saves two wake-ups of a thread.
+        let may_run_inline = loads.len() <= self.settings.max_inline_loads && !has_overdraft;
         let job_size = match has_overdraft {
+            _ if may_run_inline => 1,
             true => MAX_LOADS_PER_JOB,
-            false => loads.len().div_ceil(LOAD_JOBS_PER_TURN).clamp(min_job_size, MAX_LOADS_PER_JOB),
+            false => loads.len().div_ceil(LOAD_JOBS_PER_TURN).clamp(MIN_LOADS_PER_JOB, MAX_LOADS_PER_JOB),
         };
-        let mut loads = loads.into_iter();
+        let (mut loads, mut has_loaded) = (loads.into_iter(), false);
         while loads.len() > 0 {
-            self.submit_load_job(host, loads.by_ref().take(job_size).collect(), has_overdraft);
+            self.loads.has_overdraft_job |= has_overdraft;
+            let progress = JobProgress::default();
+            let job = Box::new(LoadJob {
+                loads: loads.by_ref().take(job_size).map(|queued| (queued, LoadState::Unread)).collect(),
+                whole_load_elements: self.settings.whole_load_elements,
+                max_bytes: self.settings.get_max_load_job_bytes(),
+                has_overdraft,
+                memory: self.loads.memory.clone(),
+                charge: self.loads.memory.create_charge(0),
+                progress: progress.clone(),
+            });
+            match host.run_scan_job(job, may_run_inline) {
+                Some(output) => {
+                    (has_loaded, self.statistics.inline_load_count) =
+                        (true, self.statistics.inline_load_count + 1);
+                    self.handle_job(host, output);
+                }
+                None => self.submitted_reads.push(progress),
+            }
         }
+        has_loaded
     }
 
-    pub(super) fn finish_load_job(&mut self, result: LoadJobResult) {
-        self.loads.submitted_count -= result.results.len() + result.remaining_loads.len();
-        self.loads.has_overdraft_job &= !result.has_overdraft;
-        self.loads.is_unsorted |= !result.remaining_loads.is_empty();
-        result.remaining_loads.into_iter().rev().for_each(|queued| self.loads.queue.push_front(queued));
-        for (queued, loaded) in result.results {
-            self.finish_load(queued.promotion, queued.load, loaded);
+    pub(super) fn finish_load_job(&mut self, job: LoadJob) {
+        self.loads.submitted_count -= job.loads.len();
+        self.loads.has_overdraft_job &= !job.has_overdraft;
+        let mut skipped_count = 0;
+        for (queued, state) in job.loads {
+            if let LoadState::Loaded(loaded) = state {
+                self.finish_load(queued.promotion, queued.load, loaded);
+            } else {
+                self.loads.queue.insert(skipped_count, queued);
+                (skipped_count, self.loads.is_unsorted) = (skipped_count + 1, true);
+            }
         }
     }
 
@@ -207,34 +267,5 @@ impl Store {
             .expect("a load in flight is registered")
             .into_iter()
             .for_each(|ticket| self.finish_wait(id, ticket));
-    }
-
-    fn submit_load_job(&mut self, host: &mut dyn Host, loads: Vec<QueuedLoad>, has_overdraft: bool) {
-        self.loads.has_overdraft_job |= has_overdraft;
-        let (memory, whole_load_elements) = (self.loads.memory.clone(), self.settings.whole_load_elements);
-        let max_bytes = self.settings.get_max_load_job_bytes();
-        let progress = JobProgress::default();
-        self.submitted_reads.push(progress.clone());
-        submit_job(host, JobLane::Read, move |engine| {
-            let (mut results, mut charge) = (Vec::with_capacity(loads.len()), memory.create_charge(0));
-            let mut loads = loads.into_iter();
-            while charge.get_byte_count() <= max_bytes
-                && (has_overdraft || !memory.is_over_budget())
-                && let Some(queued) = loads.next()
-            {
-                progress.begin_step();
-                let loaded =
-                    queued.load.read_engine(engine, queued.promotion.replica, whole_load_elements)?;
-                charge.add_bytes(loaded.get_byte_count());
-                results.push((queued, loaded));
-            }
-            Ok(Completion::Loaded(LoadJobResult {
-                results,
-                remaining_loads: loads.collect(),
-                has_overdraft,
-                _charge: charge,
-                _progress: progress,
-            }))
-        });
     }
 }

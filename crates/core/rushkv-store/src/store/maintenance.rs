@@ -67,8 +67,7 @@ impl Store {
                 partition.pinned_loads.remove_request(ticket);
             }
         }
-        let has_loaded = self.run_inline_loads(host);
-        self.submit_loads(host);
+        let has_loaded = self.submit_loads(host);
         let now = host.read_clock();
         self.assign_overdraft(now);
         self.submit_offloads(host);

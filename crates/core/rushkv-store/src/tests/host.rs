@@ -1,7 +1,7 @@
 //! A [`Host`] that only queues jobs. The microbenchmark includes this file too.
 
-use rushkv_types::driver::{ConnectionId, FrameLane, Host, Job, JobLane, JobOutput};
-use rushkv_types::storage::{Disk, Engine, Scan, Storage, StorageResult, Visit};
+use rushkv_types::driver::{ConnectionId, FrameLane, Host, Job, JobLane, JobOutput, ScanJob, ScanOutcome};
+use rushkv_types::storage::{Disk, Engine, Storage, StorageResult};
 use rushkv_types::{Instant, WallTime};
 
 #[derive(Default)]
@@ -29,14 +29,23 @@ impl Host for TestHost {
         self.jobs.push(job);
         self.job_count += 1;
     }
-    fn scan_cached_object(&mut self, scan: Scan<'_>, visit: Visit<'_>) -> bool {
-        let Some((engine, max_entry_count)) = &self.cached_engine else { return false };
-        let mut entry_count = 0;
-        let result = engine.scan_range(scan, &mut |key, value| {
-            entry_count += 1;
-            entry_count <= *max_entry_count && visit(key, value)
-        });
-        result.is_ok() && entry_count <= *max_entry_count
+    fn run_scan_job(&mut self, mut job: Box<dyn ScanJob>, may_run_inline: bool) -> Option<JobOutput> {
+        if let Some((engine, max_entry_count)) = &self.cached_engine {
+            let is_complete = job.attempt_all_scans(&mut |scan, visit| {
+                let mut entry_count = 0;
+                let result = engine.scan_range(scan, &mut |key, value| {
+                    entry_count += 1;
+                    entry_count <= *max_entry_count && visit(key, value)
+                });
+                let is_cached = result.is_ok() && entry_count <= *max_entry_count;
+                if is_cached { ScanOutcome::Complete } else { ScanOutcome::Declined }
+            });
+            if is_complete && may_run_inline {
+                return Some(job.finish_job(None));
+            }
+        }
+        self.submit_job(JobLane::Read, job.into_job());
+        None
     }
     fn count_event(&mut self, _: &'static str) {}
     fn read_wall_clock(&mut self) -> WallTime {

@@ -94,6 +94,7 @@ impl Simulation {
             sweep_interval: Duration::from_millis(random.draw_below(400)),
             sweep_headers: random.draw_between(1, 20) as usize,
             memory_limit: None,
+            max_inline_loads: [0, 32][seed as usize / 2 % 2],
             fragment_count: FRAGMENT_COUNT,
             fragment_window_bytes: 1 << 20,
             max_inline_work: [0, 30, 60, 1 << 20][random.draw_below(4) as usize],

@@ -6,8 +6,11 @@ use std::ops::Range;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
-use rushkv_runtime::DIRECT_ALIGNMENT;
+use bytes::Bytes;
+use rushkv_runtime::{BlockRead, BlockState, DIRECT_ALIGNMENT, FetchedBlocks};
 use rustix::fs::{Advice, fadvise};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -27,22 +30,17 @@ const MAX_RESTART_COUNT: usize = (1 << 28) - 1;
 pub(super) const KEY_SUFFIX_BYTES: usize = 8;
 
 /// What a scan may wait for.
-pub(super) enum ReadMode {
+pub(super) enum ReadMode<'a> {
     Blocking,
-    /// Only the page cache is read.
-    Inline {
+    /// Only the page cache and `blocks` are read. Any other block is requested there.
+    Fetching {
         remaining_bytes: usize,
+        blocks: &'a mut FetchedBlocks,
     },
 }
 
-impl ReadMode {
-    fn charge_bytes(&mut self, byte_count: usize) -> Option<()> {
-        if let Self::Inline { remaining_bytes } = self {
-            *remaining_bytes = remaining_bytes.checked_sub(byte_count)?;
-        }
-        Some(())
-    }
-}
+/// The number of files that have been opened.
+static FILE_COUNT: AtomicU64 = AtomicU64::new(0);
 
 /// The position of a block, without its trailer.
 #[derive(Clone, Copy)]
@@ -77,7 +75,9 @@ fn read_u32(bytes: &[u8], offset: usize) -> Option<u32> {
 
 /// The file of a table.
 pub(super) struct BlockFile {
-    file: File,
+    file: Arc<File>,
+    /// It is unique within the process.
+    id: u64,
     byte_count: usize,
     alignment: usize,
     /// Makes the checksums of each file and offset differ.
@@ -85,6 +85,11 @@ pub(super) struct BlockFile {
 }
 
 impl BlockFile {
+    fn new(file: File, byte_count: usize, alignment: usize) -> Self {
+        let id = FILE_COUNT.fetch_add(1, Ordering::Relaxed);
+        Self { file: Arc::new(file), id, byte_count, alignment, checksum_base: 0 }
+    }
+
     /// Returns the file, and the handle of the block that lists its metadata.
     pub fn open(path: &Path, uses_direct_io: bool) -> Option<(Self, BlockHandle)> {
         let (flags, alignment) = if uses_direct_io { (libc::O_DIRECT, DIRECT_ALIGNMENT) } else { (0, 1) };
@@ -92,8 +97,8 @@ impl BlockFile {
         fadvise(&file, 0, None, Advice::Random).ok()?;
         let byte_count = file.metadata().ok()?.len() as usize;
         let footer_offset = byte_count.checked_sub(FOOTER_BYTES)?;
-        let mut file = Self { file, byte_count, alignment, checksum_base: 0 };
-        let footer = file.read_bytes(footer_offset, FOOTER_BYTES, &mut ReadMode::Blocking)?;
+        let mut file = Self::new(file, byte_count, alignment);
+        let footer = file.read_bytes(footer_offset, FOOTER_BYTES, 0)?.to_vec();
         let length = read_u32(&footer, 13)? as usize;
         let handle = BlockHandle { offset: footer_offset.checked_sub(length + TRAILER_BYTES)?, length };
         (file.verify_footer(footer)? == FORMAT_VERSION).then_some((file, handle))
@@ -120,43 +125,65 @@ impl BlockFile {
     /// Returns the verified and decompressed contents of a block.
     pub fn read_block(
         &self,
-        BlockHandle { offset, length }: BlockHandle,
+        handle @ BlockHandle { offset, length }: BlockHandle,
         mode: &mut ReadMode,
-    ) -> Option<Vec<u8>> {
+    ) -> Option<Bytes> {
         self.byte_count.checked_sub(offset)?.checked_sub(length)?;
-        let mut bytes = self.read_bytes(offset, length + TRAILER_BYTES, mode)?;
-        let (compression, stored_checksum) = (bytes[length], read_u32(&bytes, length + 1)?);
+        let (id, stored_length) = ((self.id, offset), length + TRAILER_BYTES);
+        let ReadMode::Fetching { remaining_bytes, blocks } = mode else {
+            return self.decode_block(handle, self.read_bytes(offset, stored_length, 0)?, usize::MAX);
+        };
+        remaining_bytes.checked_sub(length)?;
+        let block = if let Some(state) = blocks.find_block(id) {
+            let block = match std::mem::replace(state, BlockState::Absent) {
+                BlockState::Absent => None,
+                BlockState::Stored(bytes) => self.decode_block(handle, bytes, *remaining_bytes),
+                BlockState::Decoded(block) => Some(block),
+            }?;
+            *state = BlockState::Decoded(block.clone());
+            block
+        } else if self.alignment == 1
+            && let Some(bytes) = self.read_bytes(offset, stored_length, libc::RWF_NOWAIT)
+        {
+            let block = self.decode_block(handle, bytes, *remaining_bytes)?;
+            blocks.insert_block(id, block.clone());
+            block
+        } else {
+            blocks.request_block(
+                id,
+                self.file.clone(),
+                BlockRead::new(offset, stored_length, self.alignment),
+            );
+            return None;
+        };
+        *remaining_bytes = remaining_bytes.saturating_sub(block.len());
+        Some(block)
+    }
+
+    /// Verifies the stored `bytes` of a block, and decompresses them to at most `max_bytes`.
+    fn decode_block(
+        &self,
+        BlockHandle { offset, length }: BlockHandle,
+        mut bytes: Bytes,
+        max_bytes: usize,
+    ) -> Option<Bytes> {
+        let (compression, stored_checksum) = (*bytes.get(length)?, read_u32(&bytes, length + 1)?);
         let checksum = self.compute_checksum(&bytes[..=length], offset)?;
         bytes.truncate(length);
         match compression {
             _ if checksum != stored_checksum => None,
             NO_COMPRESSION => Some(bytes),
-            LZ4_COMPRESSION => decompress_block(&bytes, mode),
+            LZ4_COMPRESSION => decompress_block(&bytes, max_bytes).map(Bytes::from),
             _ => None,
         }
     }
 
-    fn read_bytes(&self, offset: usize, length: usize, mode: &mut ReadMode) -> Option<Vec<u8>> {
-        mode.charge_bytes(length)?;
-        let flags = if matches!(mode, ReadMode::Blocking) { 0 } else { libc::RWF_NOWAIT };
-        let skipped_bytes = offset % self.alignment;
-        let aligned_length = (skipped_bytes + length).next_multiple_of(self.alignment);
-        let mut buffer = Vec::<u8>::with_capacity(aligned_length + self.alignment - 1);
-        let padding_bytes = buffer.as_ptr().addr().wrapping_neg() % self.alignment;
-        buffer.resize(padding_bytes, 0);
-        let vector = libc::iovec {
-            iov_base: buffer.spare_capacity_mut().as_mut_ptr().cast(),
-            iov_len: aligned_length,
-        };
-        // SAFETY: the spare capacity has `aligned_length` bytes, and the call initializes as many as it returns.
-        unsafe {
-            let result =
-                libc::preadv2(self.file.as_raw_fd(), &vector, 1, (offset - skipped_bytes) as i64, flags);
-            usize::try_from(result).ok()?.checked_sub(skipped_bytes + length)?;
-            buffer.set_len(padding_bytes + skipped_bytes + length);
-        }
-        buffer.drain(..padding_bytes + skipped_bytes);
-        Some(buffer)
+    fn read_bytes(&self, offset: usize, length: usize, flags: libc::c_int) -> Option<Bytes> {
+        let mut read = BlockRead::new(offset, length, self.alignment);
+        let (destination, iov_len, offset) = read.get_arguments();
+        let vector = libc::iovec { iov_base: destination.cast(), iov_len };
+        // SAFETY: the call has the arguments of `read`.
+        unsafe { read.finish_read(libc::preadv2(self.file.as_raw_fd(), &vector, 1, offset as i64, flags)) }
     }
 }
 
@@ -167,12 +194,11 @@ pub(crate) fn read_format_version(path: &Path) -> io::Result<Option<u32>> {
     let Some(footer_offset) = byte_count.checked_sub(FOOTER_BYTES) else { return Ok(None) };
     let mut footer = vec![0; FOOTER_BYTES];
     file.read_exact_at(&mut footer, footer_offset as u64)?;
-    Ok(BlockFile { file, byte_count, alignment: 1, checksum_base: 0 }.verify_footer(footer))
+    Ok(BlockFile::new(file, byte_count, 1).verify_footer(footer))
 }
 
-fn decompress_block(mut bytes: &[u8], mode: &mut ReadMode) -> Option<Vec<u8>> {
-    let length = take_varint(&mut bytes)?;
-    mode.charge_bytes(length.saturating_sub(bytes.len()))?;
+fn decompress_block(mut bytes: &[u8], max_bytes: usize) -> Option<Vec<u8>> {
+    let length = take_varint(&mut bytes).filter(|&length| length <= max_bytes)?;
     let (input_length, output_length) = (i32::try_from(bytes.len()).ok()?, i32::try_from(length).ok()?);
     let mut output = Vec::<u8>::with_capacity(length);
     // SAFETY: both lengths are those of their buffers, and the call initializes as many bytes as it returns.
@@ -209,7 +235,7 @@ pub(super) fn decode_index<T: From<BlockHandle>>(block: &[u8], suffix_bytes: usi
 /// Iterates over a block whose keys share their prefixes with their predecessors.
 #[derive(Default)]
 pub(super) struct BlockCursor {
-    block: Vec<u8>,
+    block: Bytes,
     entry_bytes: usize,
     restart_count: usize,
     pub key: Vec<u8>,
@@ -219,7 +245,7 @@ pub(super) struct BlockCursor {
 
 impl BlockCursor {
     /// Returns a cursor before the first entry.
-    pub fn new(block: Vec<u8>) -> Option<Self> {
+    pub fn new(block: Bytes) -> Option<Self> {
         let (entry_bytes, restart_count) = measure_block(&block)?;
         Some(Self { block, entry_bytes, restart_count, key: Vec::with_capacity(128), value: 0..0 })
     }

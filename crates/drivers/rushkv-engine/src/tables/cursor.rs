@@ -27,7 +27,7 @@ struct TableCursor<'a> {
 
 impl<'a> TableCursor<'a> {
     /// Returns a cursor at the first entry from `start` on, if there is one.
-    fn seek_key(table: &'a OpenTable, start: &[u8], access: &mut Access<'_>) -> Option<Option<Self>> {
+    fn seek_key(table: &'a OpenTable, start: &[u8], access: &mut Access<'_, '_>) -> Option<Option<Self>> {
         let partition_index = table.search_index_partition(start);
         let Some(partition) = table.read_index_partition(partition_index, access)? else { return Some(None) };
         let next_block_index = partition.search_key(start);
@@ -47,11 +47,11 @@ impl<'a> TableCursor<'a> {
 
     /// Moves to the next entry, and returns whether there is one.
     #[inline]
-    fn advance_entry(&mut self, access: &mut Access<'_>) -> Option<bool> {
+    fn advance_entry(&mut self, access: &mut Access<'_, '_>) -> Option<bool> {
         Some(self.entry.advance_entry()? || self.read_next_block(access)? && self.entry.advance_entry()?)
     }
 
-    fn read_next_block(&mut self, access: &mut Access<'_>) -> Option<bool> {
+    fn read_next_block(&mut self, access: &mut Access<'_, '_>) -> Option<bool> {
         if self.partition.get_value(self.next_block_index).is_none() {
             let Some(partition) = self.table.read_index_partition(self.partition_index + 1, access)? else {
                 return Some(false);
@@ -75,10 +75,10 @@ struct RunCursor<'a> {
 }
 
 /// The state of one scan.
-struct Merge<'a, 'b> {
+struct Merge<'a, 'b, 'c> {
     scan: Scan<'b>,
     hash: PrefixHash,
-    mode: &'b mut ReadMode,
+    mode: &'b mut ReadMode<'c>,
     /// The runs that have entries left, from the newest to the oldest.
     cursors: Vec<RunCursor<'a>>,
     /// The last key that was visited, or found to be deleted.
@@ -99,7 +99,7 @@ pub(super) fn merge_runs(
     result.ok_or_else(|| merge.last_key.map_or_else(|| scan.start.to_vec(), |key| [&key[..], &[0]].concat()))
 }
 
-impl<'a> Merge<'a, '_> {
+impl<'a> Merge<'a, '_, '_> {
     fn visit_entries(&mut self, runs: &'a [Run], visit: Visit<'_>) -> Option<()> {
         let mut table_indexes = Vec::with_capacity(runs.len());
         // Each filter misses the processor's cache. These misses overlap.
@@ -108,16 +108,23 @@ impl<'a> Merge<'a, '_> {
             run.get_value(table_index).inspect(|table| table.prefetch_filter(self.scan.start, self.hash));
             table_indexes.push(table_index);
         }
+        let mut is_declined = false;
         for (index, run) in runs.iter().enumerate() {
-            let Some(cursor) = self.seek_run(run, index + 1 == runs.len(), table_indexes[index])? else {
-                continue;
-            };
+            let result = self.seek_run(run, index + 1 == runs.len(), table_indexes[index]);
+            // A collection needs a block of each run that has it, so all of them are requested together.
+            let requests_other_runs =
+                self.last_key.is_some() && matches!(self.mode, ReadMode::Fetching { .. });
+            is_declined |= result.is_none();
+            let Some(cursor) = result.or(requests_other_runs.then_some(None))? else { continue };
             // No older run can have an earlier entry. A string, which is only this one, thus needs none of them.
             let is_first = self.last_key.is_none() && cursor.cursor.entry.get_user_key() == self.scan.start;
             if is_first && !visit_entry(&cursor.cursor.entry, &mut self.last_key, visit)? {
                 return Some(());
             }
             self.cursors.push(cursor);
+        }
+        if is_declined {
+            return None;
         }
         loop {
             self.skip_last_key()?;

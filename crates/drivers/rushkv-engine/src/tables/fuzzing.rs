@@ -93,8 +93,12 @@ impl Sample {
 impl Default for TableFuzzer {
     /// Writes one table in the format of checkpoints, and one in that of compactions.
     fn default() -> Self {
-        let settings =
-            EngineSettings { block_cache_bytes: 8 << 20, checkpoint_bytes: 4 << 20, uses_direct_io: false };
+        let settings = EngineSettings {
+            block_cache_bytes: 4 << 20,
+            metadata_bytes: 4 << 20,
+            checkpoint_bytes: 4 << 20,
+            uses_direct_io: false,
+        };
         Self { samples: [build_checkpoint_options(), build_options(settings)].each_ref().map(Sample::new) }
     }
 }

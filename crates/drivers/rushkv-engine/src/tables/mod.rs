@@ -17,6 +17,7 @@ mod table;
 use std::collections::HashMap;
 use std::sync::{Arc, Mutex, PoisonError, RwLock};
 
+use rushkv_runtime::FetchedBlocks;
 use rushkv_types::storage::{OBJECT_PREFIX_BYTES, Scan, Visit};
 use rust_rocksdb::{ColumnFamilyMetaDataOptions, DB};
 
@@ -31,8 +32,8 @@ use self::table::{MetadataBudget, Table};
 use super::descriptors::{DescriptorLimits, DescriptorPool};
 use super::lock_mutex;
 
-/// A scan on the event loop reads at most this many bytes.
-const MAX_INLINE_READ_BYTES: usize = 256 << 10;
+/// A scan that does not block, and may run on the event loop, uses at most this many bytes.
+const MAX_FETCHED_BYTES: usize = 256 << 10;
 
 /// See the module documentation. It keeps the tables open, so [`Self::refresh_tables`] must follow each change of them.
 pub(super) struct TableReader {
@@ -87,11 +88,9 @@ impl TableReader {
     }
 
     /// Like [`Self::scan_object`], but returns false instead of waiting for anything.
-    pub fn scan_object_inline(&self, scan: Scan<'_>, visit: Visit<'_>) -> bool {
-        let mode = &mut ReadMode::Inline { remaining_bytes: MAX_INLINE_READ_BYTES };
-        // Direct I/O bypasses the page cache.
-        !self.uses_direct_io
-            && self.runs.try_read().is_ok_and(|runs| merge_runs(&runs, scan, mode, visit).is_ok())
+    pub fn scan_fetched_object(&self, scan: Scan<'_>, blocks: &mut FetchedBlocks, visit: Visit<'_>) -> bool {
+        let mode = &mut ReadMode::Fetching { remaining_bytes: MAX_FETCHED_BYTES, blocks };
+        self.runs.try_read().is_ok_and(|runs| merge_runs(&runs, scan, mode, visit).is_ok())
     }
 
     fn get_runs(&self) -> Arc<[Run]> {

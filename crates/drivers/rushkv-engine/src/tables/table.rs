@@ -330,7 +330,7 @@ impl OpenTable {
 
     /// Returns false if the object with `hash` has no key from `start` on. The partition of `start` decides that,
     /// because it also has the first prefix of the next one.
-    pub fn may_contain(&self, start: &[u8], hash: PrefixHash, access: &mut Access<'_>) -> Option<bool> {
+    pub fn may_contain(&self, start: &[u8], hash: PrefixHash, access: &mut Access<'_, '_>) -> Option<bool> {
         let filter = self.read_partition(&self.filter, self.filter.search_partition(start), access)?;
         Some(filter.is_none_or(|filter| filter.may_contain(hash)))
     }
@@ -343,7 +343,7 @@ impl OpenTable {
     pub fn read_index_partition(
         &self,
         index: usize,
-        access: &mut Access<'_>,
+        access: &mut Access<'_, '_>,
     ) -> Option<Option<Cow<'_, BlockIndex>>> {
         self.read_partition(&self.index, index, access)
     }
@@ -352,7 +352,7 @@ impl OpenTable {
         &self,
         directory: &'a Directory<T>,
         index: usize,
-        access: &mut Access<'_>,
+        access: &mut Access<'_, '_>,
     ) -> Option<Option<Cow<'a, T>>> {
         let partition = match directory {
             Directory::Whole(contents) => return Some((index == 0).then_some(Cow::Borrowed(contents))),
@@ -374,7 +374,7 @@ impl OpenTable {
 }
 
 /// How a scan reads one table.
-pub(super) struct Access<'a> {
-    pub mode: &'a mut ReadMode,
+pub(super) struct Access<'a, 'b> {
+    pub mode: &'a mut ReadMode<'b>,
     pub is_oldest_run: bool,
 }

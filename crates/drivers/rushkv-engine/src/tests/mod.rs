@@ -16,8 +16,12 @@ use rushkv_types::storage::{Engine, OBJECT_PREFIX_BYTES, StorageResult, WriteBat
 use super::{EngineSettings, RocksEngine};
 
 /// Shards have 32 KiB at first.
-const SETTINGS: EngineSettings =
-    EngineSettings { block_cache_bytes: 8 << 20, checkpoint_bytes: 2 << 10, uses_direct_io: false };
+const SETTINGS: EngineSettings = EngineSettings {
+    block_cache_bytes: 4 << 20,
+    metadata_bytes: 4 << 20,
+    checkpoint_bytes: 2 << 10,
+    uses_direct_io: false,
+};
 
 /// Opens an engine whose compactions run only when the test starts them.
 fn open_engine(path: &Path) -> StorageResult<RocksEngine> {

@@ -27,7 +27,7 @@ use crate::system::read_clock;
 /// The size of one read.
 pub(crate) const READ_BYTES: usize = rushkv_types::driver::CLIENT_READ_BYTES;
 /// The reads, and likewise the writes, that the event loop makes itself in a turn while the I/O threads are idle.
-const INLINE_TRANSFER_COUNT: usize = 16;
+const INLINE_TRANSFER_COUNT: usize = 6;
 /// From this much undelivered input and unwritten output on, the event loop makes all reads and writes of established connections.
 const MAX_BUFFERED_BYTES: usize = 4 << 20;
 /// No handshake continues while this many connections are ready, because its last read can add one with input.

@@ -7,8 +7,11 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use rushkv_store::MemoryEngine;
-use rushkv_types::driver::{ConnectionId, Event, FrameLane, Host, Job, JobLane, MAX_FRAME_BYTES, Node};
-use rushkv_types::storage::{Engine, Scan, Visit};
+use rushkv_types::driver::{
+    ConnectionId, Event, FrameLane, Host, Job, JobLane, JobOutput, MAX_FRAME_BYTES, Node, ScanJob,
+    ScanOutcome,
+};
+use rushkv_types::storage::Engine;
 use rushkv_types::{Duration, Instant, LARGE_OUTPUT_BYTES, WallTime, prefetch_value};
 
 use super::machine::Input;
@@ -432,15 +435,27 @@ impl Host for Turn {
     }
 
     /// One key in four is missing from the page cache, also in the middle of a collection.
-    fn scan_cached_object(&mut self, scan: Scan<'_>, visit: Visit<'_>) -> bool {
-        let Some(engine) = &self.cached_engine else { return false };
-        let mut is_cached = true;
-        let result = engine.scan_range(scan, &mut |key, value| {
-            is_cached = key.last().is_some_and(|byte| byte % 4 != 0);
-            is_cached && visit(key, value)
-        });
-        self.count_event(if is_cached { "sim_inline_scan_completed" } else { "sim_inline_scan_failed" });
-        result.is_ok() && is_cached
+    fn run_scan_job(&mut self, mut job: Box<dyn ScanJob>, may_run_inline: bool) -> Option<JobOutput> {
+        if let Some(engine) = self.cached_engine.as_ref().filter(|_| may_run_inline) {
+            let is_complete = job.attempt_all_scans(&mut |scan, visit| {
+                let mut is_cached = true;
+                let result = engine.scan_range(scan, &mut |key, value| {
+                    is_cached = key.last().is_some_and(|byte| byte % 4 != 0);
+                    is_cached && visit(key, value)
+                });
+                if result.is_ok() && is_cached { ScanOutcome::Complete } else { ScanOutcome::Declined }
+            });
+            self.count_event(if is_complete {
+                "sim_inline_scan_completed"
+            } else {
+                "sim_inline_scan_failed"
+            });
+            if is_complete {
+                return Some(job.finish_job(None));
+            }
+        }
+        self.submit_job(JobLane::Read, job.into_job());
+        None
     }
 
     fn submit_job(&mut self, lane: JobLane, job: rushkv_types::driver::Job) {

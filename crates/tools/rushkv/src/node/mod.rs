@@ -21,12 +21,12 @@ use rushkv_engine::RocksEngine;
 use rushkv_metrics::Report;
 use rushkv_runtime::security::Security;
 use rushkv_runtime::{
-    DataDirectory, Driver, DriverHandle, DriverSettings, FileDisk, LogWriter, SharedStorage, bind_listener,
-    generate_random_bytes, raise_file_limit, serve_monitoring,
+    DataDirectory, DeviceEngine, Driver, DriverHandle, DriverSettings, FileDisk, LogWriter, SharedStorage,
+    bind_listener, generate_random_bytes, raise_file_limit, serve_monitoring,
 };
 use rushkv_server::Server;
 use rushkv_types::driver::Node;
-use rushkv_types::storage::{Engine, Storage, StorageResult};
+use rushkv_types::storage::{Storage, StorageResult};
 use signal_hook::consts::{SIGINT, SIGTERM};
 
 use self::config_file::create_path_parser;
@@ -177,7 +177,7 @@ impl<'a> NodeProcess<'a> {
     /// Opens the node and runs it. Returns only if it cannot start; otherwise it ends the process.
     fn run_node<N: Node + 'static>(
         self,
-        engine: Arc<dyn Engine + Send + Sync>,
+        engine: Arc<dyn DeviceEngine>,
         open_node: impl FnOnce(Storage<'_>, u64) -> StorageResult<N>,
         describe_node: fn(&mut N, &mut Report),
     ) -> anyhow::Result<()> {

@@ -28,6 +28,9 @@ use super::memory::{configure_allocators, start_memory_monitor};
 use super::{Endpoint, NodeOptions, NodeProcess, parse_address};
 use crate::credentials::read_users;
 
+/// With a further core, the event loop passes more loads than this per turn to other threads. See `journal/device-reads.md`.
+const MAX_INLINE_LOADS: usize = 8;
+
 /// The options of `rushkv server`.
 #[derive(clap::Args)]
 pub struct ServerOptions {
@@ -137,7 +140,10 @@ impl TuningOptions {
         self.io_uring || (!self.no_io_uring && check_io_uring().inspect_err(log_error).is_ok())
     }
 
-    fn apply_options(&self, settings: &mut ServerSettings) -> anyhow::Result<()> {
+    fn apply_options(&self, settings: &mut ServerSettings, io_thread_count: usize) -> anyhow::Result<()> {
+        if io_thread_count > 0 {
+            settings.store.max_inline_loads = MAX_INLINE_LOADS;
+        }
         settings.max_connections = self.max_clients.map_or(settings.max_connections, NonZero::get);
         let replication = &mut settings.replication;
         for (option, setting) in [
@@ -204,12 +210,14 @@ pub fn run_server(options: &ServerOptions) -> anyhow::Result<()> {
         zone: options.zone.clone(),
     };
     let mut settings = ServerSettings::new(ReplicationSettings::new(info, options.node.managers.clone()));
-    let block_cache_bytes = settings.set_memory_budget(memory_bytes);
+    let engine_bytes = settings.set_memory_budget(memory_bytes);
     configure_allocators(memory_bytes);
     let loop_cpu = options.tuning.loop_cpu.map(LoopCpu::reserve).transpose()?;
     settings.store.memory_limit = Some(start_memory_monitor(memory_bytes, settings.store.memory_bytes)?);
     let engine_settings = EngineSettings {
-        block_cache_bytes,
+        block_cache_bytes: engine_bytes / 2,
+        // An index or filter that is not resident costs a read per load. Beyond their share, the monitor shrinks the object cache.
+        metadata_bytes: engine_bytes * 3,
         checkpoint_bytes: settings.replication.checkpoint_bytes,
         uses_direct_io: options.tuning.direct_io,
     };
@@ -219,7 +227,7 @@ pub fn run_server(options: &ServerOptions) -> anyhow::Result<()> {
     }
     settings.archive = open_archive(options)?.map(|store| Arc::new(store) as _);
     settings.replica_port_offset = options.replica_port_offset;
-    options.tuning.apply_options(&mut settings)?;
+    options.tuning.apply_options(&mut settings, io_thread_count)?;
 
     let mut process = NodeProcess::prepare(&options.node, "server", &peers, Some(&clients))?;
     if let Some(offset) = options.replica_port_offset {
