@@ -57,7 +57,12 @@ impl Authorities {
 
 #[allow(deprecated, reason = "ring has no post-quantum key exchange; clients use it too")]
 pub(crate) fn create_crypto_provider() -> Arc<CryptoProvider> {
-    Arc::new(rustls::crypto::ring::default_provider())
+    use rustls::crypto::ring::kx_group::{SECP256R1, SECP384R1, X25519};
+    // The provider prefers P-384, which makes a handshake several times slower, and is stronger than the certificates.
+    Arc::new(CryptoProvider {
+        kx_groups: vec![X25519, SECP256R1, SECP384R1],
+        ..rustls::crypto::ring::default_provider()
+    })
 }
 
 pub(crate) fn read_certificates(path: &Path) -> anyhow::Result<Vec<CertificateDer<'static>>> {

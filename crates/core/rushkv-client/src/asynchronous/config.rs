@@ -160,7 +160,10 @@ pub fn get_server_name() -> ServerName<'static> {
 
 #[allow(deprecated, reason = "the ring provider lacks post-quantum key exchange; servers use it too")]
 pub(super) fn create_crypto_provider() -> rustls::crypto::CryptoProvider {
-    rustls::crypto::ring::default_provider()
+    use rustls::crypto::ring::kx_group::{SECP256R1, SECP384R1, X25519};
+    // The order is that of the servers, so a handshake needs no second key share.
+    let kx_groups = vec![X25519, SECP256R1, SECP384R1];
+    rustls::crypto::CryptoProvider { kx_groups, ..rustls::crypto::ring::default_provider() }
 }
 
 fn describe_file_error(path: &Path, error: impl std::fmt::Display) -> io::Error {
