@@ -372,19 +372,24 @@ fn client_is_redirected_after_the_primary_has_been_unreachable_for_its_server() 
 #[test]
 fn uncertain_forwarded_write_does_not_take_effect_after_a_later_direct_command() {
     // The network delays the write itself, its challenge, or the answer to that.
-    for (delay_start_us, is_reply_delayed) in [(0, false), (0, true), (900, false), (1_200, false)] {
+    for (delay_start_us, is_reply_delayed) in [(0, false), (0, true), (600, false), (900, false), (1_200, false)] {
         for command in ["GET {a}", "SET {a} 7"] {
             run_adjusted_script(add_server, |script| {
                 let (former_primary, session) = start_forwarding(script);
                 let mut link = [former_primary, script.get_primary()];
                 let direct_session = script.open_session(link[1]);
                 link.rotate_left(usize::from(is_reply_delayed));
+                // An idle primary would still wait for its backups when the close of the tunnel arrives.
+                script.set_load_enabled(true);
                 script.send_lines(session, "INCR {a}\nINCR {a}");
                 script
                     .simulation
                     .run_until(script.simulation.world.now + delay_start_us * MICROSECOND)
                     .unwrap();
                 script.impair_link(&link[..1], &link[1..], LinkEffect::Hold, 3_000);
+                // The close of the tunnel is lost.
+                script.run_for(100);
+                script.impair_link(&link[..1], &link[1..], LinkEffect::Drop, 3_200);
                 script.read_session_text(session);
                 script.read_session_text(session);
                 script.execute_in_session(direct_session, command);
