@@ -89,6 +89,12 @@ impl WallClock {
         add_offset(now, self.bounds.latest)
     }
 
+    /// Returns the difference between [`Self::get_latest_time`] and its argument, in milliseconds.
+    #[inline]
+    pub fn get_latest_offset(&self) -> i64 {
+        self.bounds.latest
+    }
+
     /// Returns one time in the interval, for uses that decide no expiry.
     #[inline]
     pub fn get_estimated_time(&self, now: Instant) -> WallTime {

@@ -23,6 +23,7 @@ use crate::compat::superseded_writes::SupersededWrites;
 use crate::compat::undelivered_items::UndeliveredItems;
 
 use crate::executor::commits::UncommittedReplies;
+use crate::executor::held_reads::HeldReads;
 use crate::executor::request::Origin;
 use crate::executor::waiting::{Wait, WaitingRequests};
 use crate::forwarding::Forwarding;
@@ -78,6 +79,7 @@ pub struct Server {
     /// For each partition whose long requests yield to short ones, the time at which it became free.
     pub(crate) long_queue_idle_times: BTreeMap<PartitionId, Instant>,
     pub(crate) uncommitted: UncommittedReplies,
+    pub(crate) held_reads: HeldReads,
     pub(crate) reply_timeouts: ReplyTimeouts,
     pub(crate) superseded_writes: SupersededWrites,
     pub(crate) undelivered_items: UndeliveredItems,
@@ -153,6 +155,7 @@ impl Server {
             scan_cursors: ScanCursors::new(random.fork_stream()),
             lost_watches: LostWatches::new(random.fork_stream()),
             forwarding: Forwarding::new(random.fork_stream()),
+            held_reads: HeldReads::new(seed),
             slow_log: SlowLog::default(),
             monitor: Monitor::default(),
             scripts: ScriptEngine::default(),
@@ -178,9 +181,9 @@ impl Server {
         &self.replicator
     }
 
-    /// Returns whether any request has arrived and not executed yet.
+    /// Returns whether any request has arrived, and has not executed or is a read without a confirmation.
     pub fn has_waiting_request(&self) -> bool {
-        self.waiting.get_request_count() > 0
+        self.waiting.get_request_count() > 0 || !self.held_reads.is_empty()
     }
 
     /// Returns whether the server has joined an initialized cluster and is not stopping.
@@ -204,7 +207,7 @@ impl Server {
             output_bytes: self.clients.output_bytes,
             connection_count: self.clients.get_connection_count(),
             client_buffer_bytes: self.clients.memory.get_used_bytes(),
-            parked_request_count: self.waiting.get_request_count(),
+            parked_request_count: self.waiting.get_request_count() + self.held_reads.get_read_count(),
             primary_count: self.promoted_partitions.len(),
             replica_count: self.replicator.iter_partitions().count(),
             key_count: store.key_count,
@@ -371,6 +374,7 @@ impl Server {
     }
 
     fn handle_demotion(&mut self, host: &mut dyn Host, partition: PartitionId) {
+        self.recall_demoted_reads(host, partition);
         self.departures.partitions.insert(partition);
         self.forwarding.demotion_count += 1;
         self.store.demote_partition(partition);
@@ -478,6 +482,7 @@ impl Server {
         self.superseded_writes.retain_connections(|id| self.clients.get_connection(id).is_some());
         self.advance_reply_timeouts();
         self.wake_clock_checks();
+        self.recall_stalled_reads(host);
         self.expire_waiting_requests(host, self.now);
         self.expire_uncommitted_replies(host, self.now);
         self.mark_stalled_replies();
@@ -504,7 +509,7 @@ impl Server {
     }
 
     fn get_sweep_deadline(&self) -> Instant {
-        if self.waiting.get_request_count() > 0
+        if self.has_waiting_request()
             || self.uncommitted.get_reply_count() > 0
             || self.forwarded_scans.has_sent_request()
             || self.clients.has_paused_connection()
@@ -587,6 +592,8 @@ impl Node for Server {
             self.replicator.ensure_checkpoint();
         }
 
+        self.process_notifications(host);
+        let read_deadline = self.release_held_reads(host);
         // Prepares leave before client replies, because a write waits for the slowest of its backups.
         let replication_deadline = self.replicator.flush_output(host);
         let has_late_notifications = self.process_notifications(host);
@@ -618,6 +625,7 @@ impl Node for Server {
         let client_deadline =
             self.get_sweep_deadline().min(self.clients.admission_deadline).min(departure_deadline);
         let deadline = replication_deadline
+            .min(read_deadline)
             .min(store_deadline)
             .min(phase_deadline)
             .min(export_deadline)

@@ -9,6 +9,7 @@ use super::context::Context;
 use super::messages::Message;
 use super::peers::PeerIndex;
 use super::progress::{CommitRole, Progress};
+use super::read_groups::ReadGroup;
 use super::state::ReplicaState;
 use crate::SizeClass;
 use crate::clock::RunTime;
@@ -63,6 +64,8 @@ pub(crate) struct Primary {
     pub is_serving: bool,
     /// A lower bound of the end of the lease. It is reset when a follower becomes required.
     pub lease_deadline: Instant,
+    /// A copy of the required followers. It is reset when they change.
+    pub read_group: Option<ReadGroup>,
     pub followers: SmallVec<[Progress; 3]>,
     /// The earliest time that the lease must cover for a request that the server holds.
     pub held_arrival: Option<Instant>,

@@ -8,6 +8,7 @@
 use rushkv_types::{Duration, Instant};
 
 use super::context::Context;
+use super::peers::PeerIndex;
 use super::primary::Primary;
 use super::state::ReplicaState;
 use crate::health::classifier::Health;
@@ -25,9 +26,21 @@ pub(crate) fn subtract_write_margin(arrival: Instant) -> Instant {
     Instant(arrival.0.saturating_sub(WRITE_LEASE_MARGIN.as_nanos() as u64))
 }
 
+impl Context {
+    /// Keeps the renewals by `peer` going, and starts one unless a grant or a request covers `arrival`.
+    #[inline]
+    pub fn request_grant(&mut self, peer: PeerIndex, arrival: Instant) {
+        self.record_activity(peer);
+        let holder = &self.peers[peer].holder;
+        if arrival >= holder.get_deadline() && !holder.has_requested(arrival) {
+            self.peers.queue_probe(peer, &self.clock);
+        }
+    }
+}
+
 impl Primary {
     #[inline]
-    fn compute_lease_deadline(&self, context: &Context) -> Instant {
+    pub fn compute_lease_deadline(&self, context: &Context) -> Instant {
         let deadlines =
             self.iter_required().map(|follower| context.peers[follower.peer].holder.get_deadline());
         deadlines.min().expect("a primary has a backup")
@@ -140,11 +153,7 @@ impl Primary {
         let needed =
             if context.settings.lease_period.is_zero() { arrival } else { arrival.max(context.clock.now) };
         for follower in self.iter_required() {
-            context.record_activity(follower.peer);
-            let holder = &context.peers[follower.peer].holder;
-            if needed >= holder.get_deadline() && !holder.has_requested(needed) {
-                context.peers.queue_probe(follower.peer, &context.clock);
-            }
+            context.request_grant(follower.peer, needed);
         }
         self.lease_deadline = self.compute_lease_deadline(context);
         self.is_covered(context, arrival)

@@ -169,7 +169,7 @@ impl Primary {
                 members.push((member, role));
             }
         }
-        (self.lease_deadline, self.lag) = (Instant::ZERO, None);
+        (self.lease_deadline, self.read_group, self.lag) = (Instant::ZERO, None, None);
         let mut previous = std::mem::take(&mut self.followers);
         for (member, role) in members {
             let peer = context.peers.ensure_peer(member, &context.map);

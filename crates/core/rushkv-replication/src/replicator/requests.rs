@@ -11,7 +11,8 @@ use crate::protocol::primary::Primary;
 use crate::protocol::reads::subtract_write_margin;
 use crate::protocol::replica::{Replica, Role};
 use crate::{
-    Arrival, EntryRange, Notification, ReplicaRole, ReplicaStatus, Replicator, Route, SizeClass, WriteOutcome,
+    Arrival, EntryRange, Notification, ReadGroup, ReplicaRole, ReplicaStatus, Replicator, Route, SizeClass,
+    WriteOutcome,
 };
 
 impl Replicator {
@@ -120,10 +121,32 @@ impl Replicator {
         let Some((primary, state)) = self.replicas.find_primary(partition) else { return false };
         let is_covered = primary.require_confirmation(state, &mut self.context, arrival);
         if is_covered {
+            self.record_read(partition, arrival);
+        }
+        is_covered
+    }
+
+    /// Returns the group whose confirmation a read of `arrival` needs if it executes now. Returns `None` if it needs
+    /// none, or [`Self::get_route`] must decide because the partition is not served or its followers are late.
+    #[inline]
+    pub fn find_read_group(&mut self, partition: PartitionId, arrival: Arrival) -> Option<ReadGroup> {
+        self.replicas.find_primary(partition)?.0.find_read_group(&self.context, arrival.time)
+    }
+
+    /// Succeeds if the reads of `group` up to `arrival` may be answered, unless their partition has been demoted since they
+    /// executed. Otherwise call it again before each [`Self::flush_output`], and by the returned time.
+    #[inline]
+    pub fn confirm_read_group(&mut self, group: ReadGroup, arrival: Arrival) -> Result<(), Instant> {
+        self.context.confirm_read_group(group, arrival)
+    }
+
+    /// Counts a read of `arrival` that this server has answered as the primary.
+    #[inline]
+    pub fn record_read(&mut self, partition: PartitionId, arrival: Arrival) {
+        if let Some(Replica { state, .. }) = self.replicas.get_mut(partition) {
             state.read_count += 1;
             state.last_read_arrival = state.last_read_arrival.max(arrival.time);
         }
-        is_covered
     }
 
     /// Records the end of a turn, whether it left client requests for the next one, and whether any request waits

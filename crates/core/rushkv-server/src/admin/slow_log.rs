@@ -120,6 +120,12 @@ impl Server {
         self.now - arrived_at >= self.settings.slow_log_threshold && self.slow_log.accepts_entry(self.now)
     }
 
+    /// Returns whether the request of `header` would be logged if it were answered now.
+    #[inline]
+    pub(crate) fn is_slow_request(&self, header: &RequestHeader) -> bool {
+        self.should_log_request(get_arrival_time(header))
+    }
+
     /// Logs a request that has just been answered, if it was slow.
     #[inline]
     pub(crate) fn log_answered_request(&mut self, request: &Request<'_>) {

@@ -20,14 +20,16 @@ pub(crate) const NATIVE_READ_TIMEOUT: Duration = Duration::from_millis(250);
 
 /// Returns whether the reply to a request depends on nothing but the committed state of its declared keys.
 #[inline]
-fn is_plain_read(operation: Operation, has_condition: bool, commands: &[Command<'_>]) -> bool {
-    matches!(operation, Operation::Command | Operation::Transaction(_) | Operation::Batch(_))
-        && !has_condition
+pub(crate) fn is_plain_read(request @ Request { header, commands, .. }: &Request<'_>) -> bool {
+    matches!(header.operation, Operation::Command | Operation::Transaction(_) | Operation::Batch(_))
+        && header.envelope.is_none()
+        && request.watches.is_empty()
         && commands.iter().all(|command| {
             !command.is_write()
                 && command.get_script_command().is_none()
                 && command.get_blocking_condition().is_none()
         })
+        && !is_session_request(request)
 }
 
 impl Server {
@@ -68,11 +70,7 @@ impl Server {
         {
             return Continue(());
         }
-        let has_condition = sees_pending
-            || header.envelope.is_some()
-            || !request.watches.is_empty()
-            || is_session_request(request);
-        let result = match is_plain_read(header.operation, has_condition, request.commands) {
+        let result = match !sees_pending && is_plain_read(request) {
             true => self.read_backup_cache(host, request),
             false => Err(DeclineReason::NeedsPrimary),
         };

@@ -174,6 +174,13 @@ impl Server {
         let predecessors = self.waiting.get_predecessors(origin, partition);
         let wait = match predecessors.is_any_parked {
             true => Some(Wait::Predecessor),
+            false if predecessors.held_group.is_some() => {
+                match self.attempt_held_read(host, &request, predecessors) {
+                    Break(None) => None,
+                    _ => Some(Wait::Predecessor),
+                }
+            }
+            false if let Break(wait) = self.attempt_held_read(host, &request, predecessors) => wait,
             // Otherwise new writes would take the capacity for which others have waited.
             false
                 if self.waiting.has_earlier_write(partition)

@@ -12,9 +12,10 @@
 //! age while their predecessors execute, or while the client does not read.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::ControlFlow::Break;
 
 use hashbrown::hash_map::Entry;
-use rushkv_replication::SizeClass;
+use rushkv_replication::{ReadGroup, SizeClass};
 use rushkv_resp::limits::MAX_VALUE_BYTES;
 use rushkv_resp::native::{DeclineReason, ReadMode};
 use rushkv_store::{KeyPage, Ticket};
@@ -25,13 +26,13 @@ use crate::admission::long_requests::{NATIVE_QUEUE_TIMEOUT, ScriptRefusals};
 use crate::compat::late_writes::MIN_FREEZE_DURATION;
 use crate::executor::backup_reads::NATIVE_READ_TIMEOUT;
 use crate::executor::blocking::BlockedRequests;
-use crate::executor::request::{Destination, Operation, Origin, ParkedRequest, Request};
+use crate::executor::request::{Destination, Operation, Origin, ParkedRequest, Request, RequestHeader};
 use crate::frontend::clients::LARGE_TRANSFER_BYTES;
 use crate::frontend::connection::Barrier;
 use crate::{HashMap, Server, ServerSettings, create_hash_map};
 
 /// Reads that wait less than this for a confirmation get backpressure, like the reads of a working primary.
-const STALL_TIMEOUT: Duration = Duration::from_millis(50);
+pub(crate) const STALL_TIMEOUT: Duration = Duration::from_millis(50);
 
 /// Why a request cannot execute.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -97,10 +98,27 @@ impl Wait {
 #[derive(Default)]
 struct Sequence {
     uncommitted_count: usize,
+    /// The number and the group of the [held reads](super::held_reads). They precede all parked requests.
+    held_count: usize,
+    held_group: Option<ReadGroup>,
     has_parked_head: bool,
-    /// The requests that wait for the parked head, in order.
+    /// The requests that wait for the parked head or the held reads, in order.
     followers: VecDeque<ParkedRequest>,
     following_write_count: usize,
+}
+
+impl Sequence {
+    /// Removes the first follower and makes it the head, unless it waits for held reads.
+    fn take_successor(&mut self) -> Option<ParkedRequest> {
+        let successor = self.followers.pop_front_if(|_| self.held_count == 0);
+        self.has_parked_head = successor.is_some();
+        self.following_write_count -= usize::from(successor.as_ref().is_some_and(|next| next.is_write));
+        successor
+    }
+
+    fn is_any_parked(&self) -> bool {
+        self.has_parked_head || !self.followers.is_empty()
+    }
 }
 
 #[derive(Default)]
@@ -132,6 +150,8 @@ pub(crate) struct WaitingRequests {
 pub(crate) struct Predecessors {
     pub is_any_parked: bool,
     pub is_any_uncommitted: bool,
+    /// Present if any is a held read.
+    pub held_group: Option<ReadGroup>,
     /// Whether a write waits behind the first parked request.
     pub has_following_write: bool,
 }
@@ -192,7 +212,8 @@ impl WaitingRequests {
         let sequence =
             origin.is_ordered().then(|| self.sequences.get(&(origin.connection, partition))).flatten();
         sequence.map_or_else(Predecessors::default, |sequence| Predecessors {
-            is_any_parked: sequence.has_parked_head,
+            is_any_parked: sequence.is_any_parked(),
+            held_group: sequence.held_group.filter(|_| sequence.held_count > 0),
             is_any_uncommitted: sequence.uncommitted_count > 0,
             has_following_write: sequence.following_write_count > 0,
         })
@@ -206,6 +227,27 @@ impl WaitingRequests {
     #[inline]
     pub(crate) fn remove_uncommitted_reply(&mut self, origin: Origin, partition: PartitionId) {
         self.update_sequence(origin, partition, |sequence| sequence.uncommitted_count -= 1);
+    }
+
+    #[inline]
+    pub(crate) fn add_held_read(&mut self, header: &RequestHeader, group: ReadGroup) {
+        self.update_sequence(header.origin, header.partition, |sequence| {
+            (sequence.held_count, sequence.held_group) = (sequence.held_count + 1, Some(group))
+        });
+    }
+
+    /// Forgets a held read at `now`. After the last one, the next request of its sequence runs.
+    #[inline]
+    pub(crate) fn remove_held_read(&mut self, header: &RequestHeader, now: Instant) {
+        let mut successor = None;
+        self.update_sequence(header.origin, header.partition, |sequence| {
+            sequence.held_count -= 1;
+            successor = sequence.take_successor();
+        });
+        if let Some(mut successor) = successor {
+            successor.ready_since = Some(now);
+            self.runnable.push_back(successor);
+        }
     }
 
     /// Retries the requests that wait for `partition`.
@@ -379,7 +421,7 @@ impl WaitingRequests {
                 Entry::Vacant(entry) => entry.insert_entry(Sequence::default()),
             };
             update(entry.get_mut());
-            if entry.get().uncommitted_count == 0 && !entry.get().has_parked_head {
+            if entry.get().uncommitted_count + entry.get().held_count == 0 && !entry.get().is_any_parked() {
                 entry.remove();
             }
         }
@@ -502,7 +544,9 @@ impl Server {
         connection.parked_bytes += parked.get_memory_bytes();
         parked.header.origin = self.defer_reply(origin).begin_delay(wait.into(), self.now);
         self.waiting.request_count += 1;
-        self.waiting.update_sequence(origin, partition, |sequence| sequence.has_parked_head = true);
+        if wait != Wait::Predecessor {
+            self.waiting.update_sequence(origin, partition, |sequence| sequence.has_parked_head = true);
+        }
         if wait == Wait::Confirmation(partition) {
             self.waiting.separate_read_backlog(partition, |request| {
                 self.now - request.held_since >= STALL_TIMEOUT
@@ -516,6 +560,23 @@ impl Server {
         }
         // The failed attempt and the copy count against the turn's budget.
         self.now = host.read_clock();
+    }
+
+    /// Parks a held read whose reply has been discarded, ahead of all other requests. Call it for the latest read first.
+    pub(crate) fn park_recalled_read(&mut self, request @ Request { header, .. }: &Request<'_>) {
+        let parked = ParkedRequest::new(request);
+        if let Some(connection) = self.clients.modify_connection(header.origin.connection) {
+            connection.parked_count += 1;
+            connection.parked_bytes += parked.get_memory_bytes();
+        }
+        self.waiting.request_count += 1;
+        if !header.origin.is_ordered() {
+            return self.waiting.runnable.push_front(parked);
+        }
+        self.waiting.update_sequence(header.origin, header.partition, |sequence| {
+            sequence.followers.push_front(parked)
+        });
+        self.waiting.remove_held_read(header, self.now);
     }
 
     /// Retries the next woken request, if there is one.
@@ -599,9 +660,11 @@ impl Server {
             connection.has_output_waiters = true;
             Some(Wait::Output(origin.connection))
         } else {
-            let sees_pending =
-                self.waiting.get_predecessors(origin, request.header.partition).is_any_uncommitted;
-            request.visit_request(|request| self.attempt_request(host, request, sees_pending))
+            let predecessors = self.waiting.get_predecessors(origin, request.header.partition);
+            request.visit_request(|request| match self.attempt_held_read(host, request, predecessors) {
+                Break(wait) => wait,
+                _ => self.attempt_request(host, request, predecessors.is_any_uncommitted),
+            })
         };
         if wait.is_some() {
             self.now = host.read_clock();
@@ -664,10 +727,7 @@ impl Server {
         self.end_hold(&request.header);
         let mut successor = None;
         self.waiting.update_sequence(origin, request.header.partition, |sequence| {
-            successor = sequence.followers.pop_front();
-            sequence.has_parked_head = successor.is_some();
-            sequence.following_write_count -=
-                usize::from(successor.as_ref().is_some_and(|next| next.is_write));
+            successor = sequence.take_successor()
         });
         if let Some(mut successor) = successor {
             successor.succeed_request(request, self.now);

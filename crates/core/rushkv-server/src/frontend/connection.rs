@@ -110,7 +110,9 @@ pub(crate) struct Connection {
     pub parked_bytes: usize,
     /// The memory of the replies that wait for a commit.
     pub uncommitted_reply_bytes: usize,
-    /// The part of it in stalled partitions, on a native connection. It holds only the writes of those partitions.
+    /// The same for a confirmation.
+    pub held_reply_bytes: usize,
+    /// The part of `uncommitted_reply_bytes` in stalled partitions, on a native connection. It holds only the writes of those partitions.
     pub stalled_reply_bytes: usize,
     /// Whether a parked request waits for this connection's output to drain.
     pub has_output_waiters: bool,
@@ -188,7 +190,10 @@ impl Connection {
     /// Returns the size of all replies that exist and have not been sent, without [`Self::stalled_reply_bytes`].
     #[inline]
     pub(crate) fn get_reply_bytes(&self) -> usize {
-        self.output.get_sendable_bytes() + self.output.get_delayed_bytes() + self.uncommitted_reply_bytes
+        self.output.get_sendable_bytes()
+            + self.output.get_delayed_bytes()
+            + self.uncommitted_reply_bytes
+            + self.held_reply_bytes
             - self.stalled_reply_bytes
     }
 
@@ -200,6 +205,7 @@ impl Connection {
             + self.parked_bytes
             + self.pipelines.get_memory_bytes()
             + self.uncommitted_reply_bytes
+            + self.held_reply_bytes
             + self.session.get_memory_bytes()
             + self
                 .session

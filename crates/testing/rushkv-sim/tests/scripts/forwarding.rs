@@ -372,7 +372,9 @@ fn client_is_redirected_after_the_primary_has_been_unreachable_for_its_server() 
 #[test]
 fn uncertain_forwarded_write_does_not_take_effect_after_a_later_direct_command() {
     // The network delays the write itself, its challenge, or the answer to that.
-    for (delay_start_us, is_reply_delayed) in [(0, false), (0, true), (600, false), (900, false), (1_200, false)] {
+    for (delay_start_us, is_reply_delayed) in
+        [(0, false), (0, true), (600, false), (900, false), (1_200, false)]
+    {
         for command in ["GET {a}", "SET {a} 7"] {
             run_adjusted_script(add_server, |script| {
                 let (former_primary, session) = start_forwarding(script);

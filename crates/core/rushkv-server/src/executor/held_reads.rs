@@ -1,0 +1,253 @@
+//! Reads that execute on arrival, and whose replies wait for the confirmation.
+//!
+//! The reads of one turn and one [`ReadGroup`] form a *batch*, which one round trip confirms. Anything else that happens to a
+//! batch *recalls* it: its replies are discarded, and its reads are parked as if they had never executed. That is possible because
+//! a later request of the same RESP sequence is either held too, or waits. See `journal/held-reads.md`.
+
+use std::ops::ControlFlow::{self, Break, Continue};
+use std::ops::Range;
+
+use rushkv_replication::{Arrival, ReadGroup};
+use rushkv_store::{Call, Outcome};
+use rushkv_types::driver::Host;
+use rushkv_types::{Instant, PartitionId, Version};
+
+use crate::executor::backup_reads::is_plain_read;
+use crate::executor::request::{Destination, Request, RequestHeader, WatchRole, visit_commands};
+use crate::executor::waiting::{Predecessors, STALL_TIMEOUT, Wait};
+use crate::frontend::clients::LARGE_TRANSFER_BYTES;
+use crate::{HashMap, Server, create_hash_map};
+
+/// A larger advance of the latest possible wall time may have expired a key whose value a held reply has.
+const MAX_CLOCK_ADVANCE_MS: i64 = 3;
+/// The bounds of the pool of buffers.
+const MAX_POOLED_COUNT: usize = 32;
+const MAX_POOLED_BYTES: usize = 128 << 10;
+
+struct HeldRead {
+    header: RequestHeader,
+    /// The position of the reply in [`Buffers::bytes`]. The commands follow it, up to `end_offset`.
+    reply_range: Range<usize>,
+    end_offset: usize,
+}
+
+impl HeldRead {
+    fn get_memory_bytes(&self) -> usize {
+        size_of::<Self>() + self.end_offset - self.reply_range.start
+    }
+
+    /// Calls `visit` with the request, whose batch has `bytes`.
+    fn visit_request<T>(&self, bytes: &[u8], visit: impl FnOnce(&Request<'_>) -> T) -> T {
+        let (header, frames) = (self.header, &bytes[self.reply_range.end..self.end_offset]);
+        visit_commands(frames, |commands| {
+            visit(&Request { header, watches: &[], frames, commands, buffer: None })
+        })
+        .expect("a held read has been validated")
+    }
+}
+
+#[derive(Default)]
+struct Buffers {
+    reads: Vec<HeldRead>,
+    bytes: Vec<u8>,
+}
+
+struct Batch {
+    group: ReadGroup,
+    /// The latest arrival of a read.
+    arrival: Arrival,
+    buffers: Buffers,
+}
+
+/// All held reads of a server.
+pub(crate) struct HeldReads {
+    /// In the order of their turns.
+    batches: Vec<Batch>,
+    /// The index of the batch of each group that takes further reads.
+    open_indexes: HashMap<ReadGroup, usize>,
+    pool: Vec<Buffers>,
+    /// The least offset of the latest possible wall time at which a read of `batches` may have executed.
+    clock_offset_ms: i64,
+}
+
+impl HeldReads {
+    pub(crate) fn new(seed: u64) -> Self {
+        Self {
+            batches: Vec::new(),
+            open_indexes: create_hash_map(seed),
+            pool: Vec::new(),
+            clock_offset_ms: 0,
+        }
+    }
+
+    pub(crate) fn get_read_count(&self) -> usize {
+        self.batches.iter().map(|batch| batch.buffers.reads.len()).sum()
+    }
+
+    pub(crate) fn is_empty(&self) -> bool {
+        self.batches.is_empty()
+    }
+
+    #[inline]
+    fn open_batch(&mut self, group: ReadGroup, clock_offset_ms: i64) -> &mut Batch {
+        self.clock_offset_ms =
+            if self.batches.is_empty() { clock_offset_ms } else { self.clock_offset_ms.min(clock_offset_ms) };
+        let index = *self.open_indexes.entry(group).or_insert_with(|| {
+            let buffers = self.pool.pop().unwrap_or_default();
+            self.batches.push(Batch { group, arrival: Arrival::default(), buffers });
+            self.batches.len() - 1
+        });
+        &mut self.batches[index]
+    }
+
+    fn recycle_buffers(&mut self, mut buffers: Buffers) {
+        let memory_bytes = buffers.bytes.capacity() + buffers.reads.capacity() * size_of::<HeldRead>();
+        if self.pool.len() < MAX_POOLED_COUNT && memory_bytes <= MAX_POOLED_BYTES {
+            buffers.reads.clear();
+            buffers.bytes.clear();
+            self.pool.push(buffers);
+        }
+    }
+}
+
+impl Server {
+    /// Executes `request` and holds its reply, if it is a plain read that lacks only a confirmation. Continues if it has had no
+    /// effect and needs an ordinary attempt. Otherwise returns the reason to wait, or `None` once it is held or answered.
+    #[inline]
+    pub(crate) fn attempt_held_read(
+        &mut self,
+        host: &mut dyn Host,
+        original @ Request { header, .. }: &Request<'_>,
+        predecessors: Predecessors,
+    ) -> ControlFlow<Option<Wait>> {
+        let RequestHeader { origin, partition, ready_at, .. } = *header;
+        let is_eligible = is_plain_read(original)
+            && matches!(origin.destination, Destination::Next | Destination::Tag(_))
+            && origin.watch_role == WatchRole::None
+            && !header.has_passed_long_queue
+            && !self.is_draining();
+        let group = is_eligible.then(|| self.replicator.find_read_group(partition, ready_at)).flatten();
+        let Some(group) = group.filter(|&group| predecessors.held_group.is_none_or(|held| held == group))
+        else {
+            return Continue(());
+        };
+        self.check_pipeline_order(host, original)?;
+        if let Some(wait) = self.check_holds(host, original) {
+            return Break(Some(wait));
+        }
+        let sees_pending =
+            predecessors.is_any_uncommitted || self.reply_timeouts.follows_uncertain_write(header);
+        let call = Call { ticket: header.ticket, sees_pending, ..self.create_call(partition) };
+        let request = rushkv_commands::Request::new(original.get_body(&[]), None, header.protocol);
+        let batch = self.held_reads.open_batch(group, self.replicator.get_wall_clock().get_latest_offset());
+        // An empty batch still requests the confirmation, which then overlaps a load.
+        batch.arrival = Arrival {
+            time: batch.arrival.time.max(ready_at.time),
+            round: batch.arrival.round.max(ready_at.round),
+        };
+        let bytes = &mut batch.buffers.bytes;
+        let start_offset = bytes.len();
+        match self.store.execute_request(call, &request, bytes) {
+            Outcome::Read if bytes.len() - start_offset + original.frames.len() < LARGE_TRANSFER_BYTES => {}
+            outcome => {
+                bytes.truncate(start_offset);
+                return if let Outcome::Waiting(ticket) = outcome {
+                    Break(Some(Wait::Load(ticket)))
+                } else {
+                    Continue(())
+                };
+            }
+        }
+        let reply_range = start_offset..bytes.len();
+        bytes.extend_from_slice(original.frames);
+        self.now = host.read_clock();
+        self.turn.reply_bytes += reply_range.len();
+        let mut read = HeldRead { header: *header, reply_range, end_offset: bytes.len() };
+        let connection =
+            self.clients.modify_connection(origin.connection).expect("a request has a connection");
+        connection.held_reply_bytes += read.get_memory_bytes();
+        read.header.origin = origin.begin_delay(Wait::Confirmation(partition).into(), self.now);
+        if origin.destination == Destination::Next {
+            read.header.origin.destination = Destination::Reserved(connection.output.reserve_reply());
+            self.waiting.add_held_read(header, group);
+        }
+        batch.buffers.reads.push(read);
+        Break(None)
+    }
+
+    /// Sends the replies that are confirmed, requests the confirmation of the others, and returns the time by which it must be
+    /// called again. No notification may be pending.
+    #[inline]
+    pub(crate) fn release_held_reads(&mut self, host: &mut dyn Host) -> Instant {
+        let clock_offset_ms = self.replicator.get_wall_clock().get_latest_offset();
+        if clock_offset_ms.saturating_sub(self.held_reads.clock_offset_ms) > MAX_CLOCK_ADVANCE_MS {
+            self.recall_held_reads(host, |_| true);
+        }
+        self.held_reads.open_indexes.clear();
+        let (mut batches, mut deadline) = (std::mem::take(&mut self.held_reads.batches), Instant::NEVER);
+        batches.retain_mut(|batch| {
+            if let Err(check_at) = self.replicator.confirm_read_group(batch.group, batch.arrival) {
+                deadline = deadline.min(check_at);
+                return true;
+            }
+            self.send_held_replies(host, &batch.buffers);
+            self.held_reads.recycle_buffers(std::mem::take(&mut batch.buffers));
+            false
+        });
+        self.held_reads.batches = batches;
+        deadline
+    }
+
+    #[inline]
+    fn send_held_replies(&mut self, host: &mut dyn Host, Buffers { reads, bytes }: &Buffers) {
+        self.counters.reads += reads.len() as u64;
+        for read @ HeldRead { header, .. } in reads {
+            self.replicator.record_read(header.partition, header.ready_at);
+            self.waiting.remove_held_read(header, self.now);
+            self.release_reply_memory(read);
+            self.send_reply(host, header.origin, Version::NONE, &bytes[read.reply_range.clone()]);
+            if self.is_slow_request(header) {
+                read.visit_request(bytes, |request| self.log_answered_request(request));
+            }
+        }
+    }
+
+    #[inline]
+    fn release_reply_memory(&mut self, read: &HeldRead) {
+        if let Some(connection) = self.clients.modify_connection(read.header.origin.connection) {
+            connection.held_reply_bytes -= read.get_memory_bytes();
+        }
+    }
+
+    /// Recalls the reads of `partition`, which has been demoted.
+    pub(crate) fn recall_demoted_reads(&mut self, host: &mut dyn Host, partition: PartitionId) {
+        self.recall_held_reads(host, |batch| {
+            batch.buffers.reads.iter().any(|read| read.header.partition == partition)
+        });
+    }
+
+    /// Recalls the reads that have waited for long. As parked requests they follow changes of the members, and time out.
+    pub(crate) fn recall_stalled_reads(&mut self, host: &mut dyn Host) {
+        let now = self.now;
+        self.recall_held_reads(host, |batch| now - batch.arrival.time >= STALL_TIMEOUT);
+    }
+
+    /// Recalls all batches of each group that has one for which `is_selected` is true. So no sequence is recalled in part.
+    fn recall_held_reads(&mut self, host: &mut dyn Host, is_selected: impl Fn(&Batch) -> bool) {
+        let HeldReads { batches, open_indexes, .. } = &mut self.held_reads;
+        let groups: Vec<_> =
+            batches.iter().filter(|batch| is_selected(batch)).map(|batch| batch.group).collect();
+        if groups.is_empty() {
+            return;
+        }
+        open_indexes.clear();
+        let recalled: Vec<_> = batches.extract_if(.., |batch| groups.contains(&batch.group)).collect();
+        for Batch { buffers: Buffers { reads, bytes }, .. } in recalled.iter().rev() {
+            for read in reads.iter().rev() {
+                host.count_event("server_held_read_recalled");
+                self.release_reply_memory(read);
+                read.visit_request(bytes, |request| self.park_recalled_read(request));
+            }
+        }
+    }
+}
