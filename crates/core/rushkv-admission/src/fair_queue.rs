@@ -1,6 +1,7 @@
 //! Start-time fair queueing: users get equal shares of the processor time, and so do the connections of each user.
 //!
-//! A connection that has used less than its share is served next, however many others have a backlog.
+//! A connection that has used less than its share is served next, however many others have a backlog. Among equal shares,
+//! the shorter input goes first.
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
@@ -16,11 +17,21 @@ const MAX_REQUESTS_PER_ROUND: usize = 128;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct VirtualTime(u128);
 
+/// A queued connection. The order of the fields is that of the queue.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+struct Entry {
+    start_time: VirtualTime,
+    /// The logarithm of the size of the input.
+    size_class: Option<u32>,
+    insertion_number: u64,
+    connection: u64,
+    user_index: usize,
+}
+
 /// The connections that have executable input.
 #[derive(Default)]
 pub struct FairQueue {
-    /// The start, the position of the insertion, the connection and its user.
-    entries: BinaryHeap<Reverse<(VirtualTime, u64, u64, usize)>>,
+    entries: BinaryHeap<Reverse<Entry>>,
     insertion_count: u64,
     /// The start of the latest round.
     current_time: VirtualTime,
@@ -35,22 +46,29 @@ impl FairQueue {
         self.entries.is_empty()
     }
 
-    /// Adds `connection`, whose last round has ended at `finish_time`.
-    pub fn push_connection(&mut self, connection: u64, user_index: usize, finish_time: VirtualTime) {
+    /// Adds `connection`, whose last round has ended at `finish_time`, with `input_bytes` of input.
+    pub fn push_connection(
+        &mut self,
+        connection: u64,
+        user_index: usize,
+        finish_time: VirtualTime,
+        input_bytes: usize,
+    ) {
         self.connection_counts.resize(self.connection_counts.len().max(user_index + 1), 0);
         self.connection_counts[user_index] += 1;
         self.insertion_count += 1;
-        self.entries.push(Reverse((
-            finish_time.max(self.current_time),
-            self.insertion_count,
+        self.entries.push(Reverse(Entry {
+            start_time: finish_time.max(self.current_time),
+            size_class: input_bytes.checked_ilog2(),
+            insertion_number: self.insertion_count,
             connection,
             user_index,
-        )));
+        }));
     }
 
     /// Removes the connection that gets the next round.
     pub fn pop_connection(&mut self) -> Option<u64> {
-        let Reverse((start_time, _, connection, user_index)) = self.entries.pop()?;
+        let Reverse(Entry { start_time, connection, user_index, .. }) = self.entries.pop()?;
         self.connection_counts[user_index] -= 1;
         self.current_time = start_time;
         Some(connection)
@@ -77,16 +95,16 @@ mod tests {
     fn users_get_equal_time_and_an_idle_connection_is_served_at_once() {
         let (mut queue, mut user_durations) = (FairQueue::default(), [Duration::ZERO; 2]);
         (0..=50).for_each(|connection| {
-            queue.push_connection(connection, usize::from(connection > 0), VirtualTime(0))
+            queue.push_connection(connection, usize::from(connection > 0), VirtualTime(0), 1)
         });
         for _ in 0..10_000 {
             let connection = queue.pop_connection().unwrap();
             let (user_index, cost) = (usize::from(connection > 0), Duration::from_micros(10 + connection));
             user_durations[user_index] += cost;
-            queue.push_connection(connection, user_index, queue.finish_round(user_index, cost));
+            queue.push_connection(connection, user_index, queue.finish_round(user_index, cost), 1);
         }
         assert!(user_durations[0].abs_diff(user_durations[1]) < user_durations[0] / 20, "{user_durations:?}");
-        queue.push_connection(99, 1, VirtualTime(0));
+        queue.push_connection(99, 1, VirtualTime(0), 1);
         assert!((0..3).any(|_| queue.pop_connection() == Some(99)));
     }
 }

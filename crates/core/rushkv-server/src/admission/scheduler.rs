@@ -130,7 +130,13 @@ impl Scheduler {
         let schedule = &mut connection.schedule;
         if schedule.position == Position::None {
             schedule.position = Position::FairQueue;
-            self.queue.push_connection(id, get_account_index(connection.identity), schedule.finish_time);
+            let input_bytes = connection.input.len() - connection.input_offset;
+            self.queue.push_connection(
+                id,
+                get_account_index(connection.identity),
+                schedule.finish_time,
+                input_bytes,
+            );
         }
     }
 
