@@ -115,9 +115,7 @@ impl Protocol {
     pub(crate) fn find_covered_reader<'a>(&self, state: &'a State) -> Option<(&'a Store, &'a Primary)> {
         let reader = self.find_reader(state).filter(|_| state.arrival_version.is_some())?;
         let primary = reader.primary.as_ref().filter(|primary| self.is_serving(reader, primary))?;
-        let has_grant = |grantor: Member| {
-            state.grants[usize::from(grantor)].is_some_and(|grant| grant.min_revision <= reader.revision)
-        };
+        let has_grant = |grantor: Member| state.has_valid_grant(reader, grantor);
         let mut backups = iter_members(state.get_map(reader).backups);
         let has_backup_grants = if self.obeys(Rule::LeaseNeedsEveryBackup) {
             backups.all(has_grant)
@@ -137,6 +135,11 @@ impl State {
         }
         let store = &mut self.stores[get_store_index(grantor)];
         store.fence.take_if(|_| store.member == grantor);
+    }
+
+    /// Returns whether `grantor` has made a grant that covers the read, and the map of `reader` permits its use.
+    pub fn has_valid_grant(&self, reader: &Store, grantor: Member) -> bool {
+        self.grants[usize::from(grantor)].is_some_and(|grant| grant.min_revision <= reader.revision)
     }
 
     pub fn has_unexpired_grant(&self, grantor: Member) -> bool {

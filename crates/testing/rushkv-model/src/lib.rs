@@ -4,6 +4,7 @@
 //! the implementation. `docs/testing.md` lists its bounds and what it leaves out.
 
 mod confirmations;
+mod held_reads;
 mod leases;
 mod log;
 mod manager;
@@ -76,6 +77,8 @@ enum Action {
     Store(usize, StoreAction),
     Lease(LeaseAction),
     Confirmation(ConfirmationAction),
+    /// The reader executes the read, and holds its reply.
+    ExecuteRead,
 }
 
 impl Model for Search {
@@ -101,6 +104,9 @@ impl Model for Search {
         }
         protocol.list_lease_actions(state, &mut |action| actions.push(Action::Lease(action)));
         protocol.list_confirmation_actions(state, &mut |action| actions.push(Action::Confirmation(action)));
+        if state.held_reply.is_none() && protocol.execute_read(state).is_some() {
+            actions.push(Action::ExecuteRead);
+        }
     }
 
     fn next_state(&self, previous: &State, action: Action) -> Option<State> {
@@ -110,7 +116,9 @@ impl Model for Search {
             Action::Store(index, action) => protocol.apply_store_action(&mut state, index, action),
             Action::Lease(action) => protocol.apply_lease_action(&mut state, action),
             Action::Confirmation(action) => protocol.apply_confirmation_action(&mut state, action),
+            Action::ExecuteRead => state.held_reply = protocol.execute_read(previous),
         }
+        protocol.discard_held_reply(previous, &mut state);
         state.erase_unreachable_history(&protocol.bounds);
         (state != *previous).then_some(state)
     }

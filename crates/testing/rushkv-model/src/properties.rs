@@ -56,6 +56,8 @@ impl Invariant {
 pub enum Situation {
     /// A former primary may answer the read after its successor has committed.
     LateAnswer,
+    /// The same with a held reply.
+    LateHeldReply,
     /// A new primary has its first entry on all backups, and waits only for its fence.
     FencedPrimary,
     /// A new primary has committed before the lease that it granted has expired.
@@ -92,6 +94,10 @@ impl Situation {
             Self::LateAnswer => ("late answer", |search, state| {
                 let reader = search.0.find_covered_reader(state);
                 reader.is_some_and(|(_, primary)| primary.commit_version < state.committed.last_version)
+            }),
+            Self::LateHeldReply => ("late held reply", |search, state| {
+                search.0.find_released_reply(state).is_some()
+                    && iter_reconciled_successors(state).next().is_some()
             }),
             Self::FencedPrimary => ("fenced primary", |search, state| {
                 iter_primaries(state).any(|(store, primary)| {
@@ -166,6 +172,7 @@ fn is_every_answer_fresh(search: &Search, state: &State) -> bool {
             || !answer.store.log.has_payloads_after(0)
     };
     !search.0.has_answer(state, is_stale)
+        && search.0.find_released_reply(state).is_none_or(|reply| reply.version >= arrival_version)
         && search.0.find_covered_reader(state).is_none_or(|(reader, primary)| {
             primary.commit_version >= arrival_version && reader.log.has_payloads_after(0)
         })

@@ -40,6 +40,9 @@ pub struct Bounds {
     /// Leases have the length zero.
     #[arg(long)]
     pub has_zero_lease: bool,
+    /// A primary may execute the read before it is confirmed, and hold the reply.
+    #[arg(long, requires = "reader")]
+    pub holds_reply: bool,
     /// Who confirms the read. Without one, the reader is a primary and uses its lease.
     #[arg(long, requires = "reader")]
     pub confirmer: Option<Confirmer>,
@@ -96,6 +99,12 @@ pub enum Rule {
     AcknowledgementNamesRevision,
     /// A new primary reads, and confirms reads, only after its first entry has committed.
     ReadFollowsReconciliation,
+    /// A read whose reply is held executes only after its arrival.
+    ExecutionFollowsArrival,
+    /// A held reply needs a grant from every member that a proposal had added at its execution.
+    HeldReplyNeedsProposedMembers,
+    /// A primary that learns of its successor discards the held reply.
+    DemotionDiscardsHeldReply,
     /// A commit needs every backup.
     CommitNeedsEveryBackup,
     /// A commit needs every member that a proposal adds.

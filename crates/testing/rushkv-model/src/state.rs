@@ -1,6 +1,7 @@
 //! The state of the manager, the stores and the messages in flight.
 
 use crate::confirmations::Confirmation;
+use crate::held_reads::HeldReply;
 use crate::log::Log;
 use crate::settings::Bounds;
 
@@ -120,6 +121,7 @@ pub(crate) struct State {
     /// The last committed version at the arrival of the read.
     pub arrival_version: Option<Version>,
     pub confirmation: Option<Confirmation>,
+    pub held_reply: Option<HeldReply>,
     /// The longest history that any primary has committed. Only the invariants depend on it.
     pub committed: Log,
     pub write_count: u8,

@@ -73,6 +73,19 @@ fn lease_of_length_zero_needs_no_clock_and_no_fence() {
 }
 
 #[test]
+fn held_reply_is_not_stale() {
+    for bounds in [
+        create_read_bounds(2, 3),
+        Bounds { has_zero_lease: true, ..create_read_bounds(3, 2) },
+        Bounds { other_change_count: 1, ..create_read_bounds(3, 1) },
+        Bounds { reader: Some(1), has_zero_lease: true, ..create_bounds(3, 3, 1, 1) },
+        create_confirmed_bounds(Confirmer::Manager, 0, 3, 1),
+    ] {
+        assert_safety(Bounds { holds_reply: true, ..bounds }, None, &[Situation::LateHeldReply]);
+    }
+}
+
+#[test]
 fn concurrent_proposals_lose_no_write() {
     assert_safety(create_bounds(4, 2, 2, 1), None, &[Situation::TwoProposedMembers]);
 }
@@ -178,6 +191,13 @@ fn get_counterexample_bounds(rule: Rule) -> (Bounds, Invariant) {
             (Bounds { copy_count: 1, reader: Some(2), ..create_bounds(3, 2, 2, 0) }, Freshness)
         }
         ReportFollowsLeaseExpiry => (Bounds { restart_count: 2, ..create_read_bounds(3, 2) }, Freshness),
+        ExecutionFollowsArrival => {
+            (Bounds { holds_reply: true, write_count: 1, ..create_read_bounds(2, 0) }, Freshness)
+        }
+        HeldReplyNeedsProposedMembers => {
+            (Bounds { holds_reply: true, ..create_read_bounds(2, 3) }, Freshness)
+        }
+        DemotionDiscardsHeldReply => (Bounds { holds_reply: true, ..create_read_bounds(3, 1) }, Freshness),
         CommitNeedsEveryBackup => (create_bounds(3, 3, 0, 1), Durability),
         CommitNeedsProposedMembers
         | ProposedMemberStaysRequired
