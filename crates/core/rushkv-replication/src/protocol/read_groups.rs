@@ -61,30 +61,31 @@ impl Context {
     /// late, and returns the time of the next check.
     #[inline]
     pub fn confirm_read_group(&mut self, group: ReadGroup, arrival: Arrival) -> Result<(), Instant> {
-        let mut check_at = Instant::NEVER;
+        let mut is_granted = true;
         for peer in group.iter_peers() {
             if arrival.time < self.peers[peer].holder.get_deadline() {
                 continue;
             }
+            is_granted = false;
             self.request_grant(peer, arrival.time);
             // The grant may have been requested only in a frame that needs no answer, such as an acknowledgement.
             if self.peers[peer].monitor.needs_probe_since(arrival.time) {
                 self.peers.queue_probe(peer, &self.clock);
             }
-            if self.is_answer_late(peer, arrival) {
-                self.confirmation.request_round(arrival.round);
-                check_at = check_at.min(self.clock.now + TICK_INTERVAL);
-            } else {
-                check_at = check_at.min(arrival.time + self.get_answer_timeout(peer));
-            }
         }
-        if check_at == Instant::NEVER {
+        if is_granted {
             return Ok(());
         }
-        if !self.confirmation.is_confirmed(arrival.round) {
-            return Err(check_at);
+        if self.confirmation.is_confirmed(arrival.round) {
+            self.count_event("replication_lease_replaced_by_manager");
+            return Ok(());
         }
-        self.count_event("replication_lease_replaced_by_manager");
-        Ok(())
+        // The timeout of a peer on a bad link is long, so that of any other counts too.
+        if group.iter_peers().any(|peer| self.is_answer_late(peer, arrival)) {
+            self.confirmation.request_round(arrival.round);
+            return Err(self.clock.now + TICK_INTERVAL);
+        }
+        let timeout = group.iter_peers().map(|peer| self.get_answer_timeout(peer)).min();
+        Err(arrival.time + timeout.expect("a primary has a backup"))
     }
 }
