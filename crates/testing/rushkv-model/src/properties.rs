@@ -95,10 +95,7 @@ impl Situation {
                 let reader = search.0.find_covered_reader(state);
                 reader.is_some_and(|(_, primary)| primary.commit_version < state.committed.last_version)
             }),
-            Self::LateHeldReply => ("late held reply", |search, state| {
-                search.0.find_released_reply(state).is_some()
-                    && iter_reconciled_successors(state).next().is_some()
-            }),
+            Self::LateHeldReply => ("late held reply", has_late_held_reply),
             Self::FencedPrimary => ("fenced primary", |search, state| {
                 iter_primaries(state).any(|(store, primary)| {
                     let has_entry =
@@ -176,6 +173,10 @@ fn is_every_answer_fresh(search: &Search, state: &State) -> bool {
         && search.0.find_covered_reader(state).is_none_or(|(reader, primary)| {
             primary.commit_version >= arrival_version && reader.log.has_payloads_after(0)
         })
+}
+
+fn has_late_held_reply(search: &Search, state: &State) -> bool {
+    search.0.find_released_reply(state).is_some() && iter_reconciled_successors(state).next().is_some()
 }
 
 fn is_member(state: &State, store: &Store) -> bool {
