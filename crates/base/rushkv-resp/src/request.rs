@@ -228,25 +228,25 @@ pub fn append_arguments<'a>(arguments: &mut Arguments<'a>, frame: &'a [u8]) {
     }
 }
 
-/// Returns the second element of the array at the start of `input`, which is the first key of most commands,
+/// Returns the first two elements of the array at the start of `input`, which are the name and the first key of most commands,
 /// and the size of the array. It validates nothing, and returns `None` for anything incomplete or unusual.
 #[inline]
-pub fn peek_request(input: &[u8]) -> Option<(&[u8], usize)> {
+pub fn peek_request(input: &[u8]) -> Option<([&[u8]; 2], usize)> {
     let read_length = |offset: usize| {
         let (value, line_bytes) =
             read_length_line(input.get(offset..).filter(|rest| !rest.is_empty())?, "").ok()??;
         Some((u32::try_from(value).ok()? as usize, offset + line_bytes))
     };
     let (count, mut offset) = read_length(0)?;
-    let mut key: &[u8] = &[];
+    let mut elements: [&[u8]; 2] = [&[]; 2];
     for index in 0..count {
         let (bulk_bytes, start) = read_length(offset)?;
-        if index == 1 {
-            key = input.get(start..start + bulk_bytes)?;
+        if let Some(element) = elements.get_mut(index) {
+            *element = input.get(start..start + bulk_bytes)?;
         }
         offset = start + bulk_bytes + 2;
     }
-    (offset <= input.len()).then_some((key, offset))
+    (offset <= input.len()).then_some((elements, offset))
 }
 
 /// Appends a request to `output`. The first of `arguments` is the command name.

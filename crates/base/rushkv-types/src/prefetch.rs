@@ -5,9 +5,15 @@ const CACHE_LINE_BYTES: usize = 64;
 /// Starts loading `value` into the processor's cache. It has no effect on the program's behavior.
 #[inline]
 pub fn prefetch_value<T: ?Sized>(value: &T) {
+    prefetch_start(value, usize::MAX);
+}
+
+/// Like [`prefetch_value`], for at most the first `max_bytes` of `value`.
+#[inline]
+pub fn prefetch_start<T: ?Sized>(value: &T, max_bytes: usize) {
     let start = std::ptr::from_ref(value).cast::<i8>();
     let misalignment = start.addr() % CACHE_LINE_BYTES;
-    for offset in (0..misalignment + size_of_val(value)).step_by(CACHE_LINE_BYTES) {
+    for offset in (0..misalignment + size_of_val(value).min(max_bytes)).step_by(CACHE_LINE_BYTES) {
         prefetch_line(start.wrapping_sub(misalignment).wrapping_add(offset));
     }
 }

@@ -39,7 +39,7 @@ pub use api::{
 };
 pub use protocol::digest::COMPARISON_TIMEOUT;
 pub use protocol::lease::MAX_LEASE;
-pub use protocol::read_groups::ReadGroup;
+pub use protocol::read_states::ReadGroup;
 pub use replicator::{LogProgress, Replicator};
 pub use settings::{CopyPacing, ReplicationSettings, Timeouts};
 pub use size_class::SizeClass;

@@ -123,10 +123,10 @@ impl Partition {
 /// Returns the partition of `commands`, and their subcommand if they are an `RKV.PARTITION`.
 fn parse_target(commands: &[u8]) -> (usize, Option<&[u8]>) {
     match peek_request(commands).filter(|_| commands[0] == b'*') {
-        Some((number, _)) if commands[2..].starts_with(b"\r\n$13\r\nRKV.PARTITION") => {
+        Some(([_, number], _)) if commands[2..].starts_with(b"\r\n$13\r\nRKV.PARTITION") => {
             (usize::from(number[0] - b'0'), Some(split_arguments(commands)[2]))
         }
-        Some((key, _)) => (get_partition(compute_slot(key), PARTITION_COUNT).to_index(), None),
+        Some(([_, key], _)) => (get_partition(compute_slot(key), PARTITION_COUNT).to_index(), None),
         None => (usize::from(commands[0] - b'0'), None),
     }
 }

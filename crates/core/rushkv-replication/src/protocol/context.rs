@@ -7,6 +7,7 @@ use rushkv_types::storage::{Storage, StorageError};
 use rushkv_types::{ClusterMap, Duration, FeatureVersion, Instant, Member, PartitionId, Random, ReplicaId};
 
 use super::peers::{PeerIndex, Peers};
+use super::read_states::ReadStates;
 use crate::clock::{Clock, RunTime};
 use crate::cluster::confirmation::ManagerConfirmation;
 use crate::cluster::manager_link::ManagerLink;
@@ -38,6 +39,7 @@ pub(crate) struct Context {
     /// The number of the current turn. See [`Arrival::round`].
     pub round: u64,
     pub confirmation: ManagerConfirmation,
+    pub reads: ReadStates,
     /// The replicas for which the server holds reads that lack a confirmation.
     pub confirmation_waiters: Vec<PartitionId>,
     pub checkpoint: CheckpointState,
@@ -76,6 +78,7 @@ impl Context {
             manager: ManagerLink::default(),
             round: 1,
             confirmation: ManagerConfirmation::default(),
+            reads: ReadStates::default(),
             confirmation_waiters: Vec::new(),
             checkpoint: CheckpointState::default(),
             copies: CopyScheduler::default(),

@@ -148,7 +148,8 @@ impl Primary {
         for follower in self.followers.iter_mut().filter(|follower| !follower.is_required()) {
             if change.backups.contains(&context.peers[follower.peer].member) {
                 follower.role = CommitRole::Required;
-                (self.lease_deadline, self.read_group) = (Instant::ZERO, None);
+                self.lease_deadline = Instant::ZERO;
+                context.reads.modify_state(state.partition).group = None;
             }
         }
         let log_replicas =

@@ -27,6 +27,7 @@ pub(crate) mod peers;
 pub(crate) mod primary;
 pub(crate) mod progress;
 pub(crate) mod read_groups;
+pub(crate) mod read_states;
 pub(crate) mod reads;
 mod reconciliation;
 mod reference_probes;

@@ -9,7 +9,6 @@ use super::context::Context;
 use super::messages::Message;
 use super::peers::PeerIndex;
 use super::progress::{CommitRole, Progress};
-use super::read_groups::ReadGroup;
 use super::state::ReplicaState;
 use crate::SizeClass;
 use crate::clock::RunTime;
@@ -64,8 +63,6 @@ pub(crate) struct Primary {
     pub is_serving: bool,
     /// A lower bound of the end of the lease. It is reset when a follower becomes required.
     pub lease_deadline: Instant,
-    /// A copy of the required followers. It is reset when they change.
-    pub read_group: Option<ReadGroup>,
     pub followers: SmallVec<[Progress; 3]>,
     /// The earliest time that the lease must cover for a request that the server holds.
     pub held_arrival: Option<Instant>,
@@ -96,7 +93,7 @@ pub(crate) struct Primary {
     /// Each open transaction of a client holds a clone.
     pub transaction_token: TransactionToken,
     pub has_digest_mismatch: bool,
-    /// The replica's `read_count` at the previous report.
+    /// The partition's `read_count` at the previous report.
     pub reported_read_count: u64,
     pub is_reported_available: bool,
     pub write_count: u64,

@@ -9,54 +9,29 @@
 use rushkv_types::Instant;
 
 use super::context::Context;
-use super::peers::PeerIndex;
 use super::primary::Primary;
+use super::read_states::ReadGroup;
 use super::reads::subtract_write_margin;
 use crate::Arrival;
 use crate::settings::TICK_INTERVAL;
 
-/// The required followers of a primary.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub struct ReadGroup([u16; 4]);
-
-/// Fills the unused positions of a [`ReadGroup`].
-const NO_PEER: u16 = u16::MAX;
-
-impl ReadGroup {
-    /// Returns `None` if `peers` do not fit.
-    fn from_peers(peers: impl Iterator<Item = PeerIndex>) -> Option<Self> {
-        let mut indexes = [NO_PEER; 4];
-        for (position, peer) in peers.enumerate() {
-            *indexes.get_mut(position)? = u16::try_from(peer).ok().filter(|&index| index != NO_PEER)?;
-        }
-        indexes.sort_unstable();
-        Some(Self(indexes))
-    }
-
-    #[inline]
-    fn iter_peers(self) -> impl Iterator<Item = PeerIndex> {
-        self.0.into_iter().take_while(|&index| index != NO_PEER).map(usize::from)
-    }
-}
-
 impl Primary {
-    /// Returns the group that can confirm a read of `arrival` within a round trip, unless the lease already covers it.
-    #[inline]
-    pub fn find_read_group(&mut self, context: &Context, arrival: Instant) -> Option<ReadGroup> {
-        let has_lease = !context.settings.lease_period.is_zero();
-        let recent_time = subtract_write_margin(arrival.max(context.clock.now));
-        if self.lease_deadline <= if has_lease { arrival } else { recent_time } {
-            self.lease_deadline = self.compute_lease_deadline(context);
-        }
-        if self.read_group.is_none() {
-            self.read_group = ReadGroup::from_peers(self.iter_required().map(|follower| follower.peer));
-        }
-        let is_renewable = recent_time < self.lease_deadline && self.lease_deadline <= arrival;
-        self.read_group.filter(|_| self.is_serving && is_renewable)
+    /// Returns the group of the reads that execute now, if the partition is served.
+    pub fn find_read_group(&self) -> Option<ReadGroup> {
+        ReadGroup::from_peers(self.iter_required().map(|follower| follower.peer)).filter(|_| self.is_serving)
     }
 }
 
 impl Context {
+    /// Returns whether the lease from `group` does not cover `arrival`, and is so recent that one round trip will probably renew it.
+    #[inline]
+    pub fn is_renewal_expected(&self, group: ReadGroup, arrival: Instant) -> bool {
+        let deadline = group.iter_peers().map(|peer| self.peers[peer].holder.get_deadline()).min();
+        deadline.is_some_and(|deadline| {
+            subtract_write_margin(arrival.max(self.clock.now)) < deadline && deadline <= arrival
+        })
+    }
+
     /// Succeeds if the reads of `group` up to `arrival` are confirmed. Otherwise asks the peers, and the manager if one of them is
     /// late, and returns the time of the next check.
     #[inline]

@@ -54,6 +54,7 @@ impl Replica {
                 follower.apply_configuration(state, context, configuration, has_new_epoch)
             }
             Role::Primary(primary) => {
+                context.reads.modify_state(state.partition).group = None;
                 primary.update_followers(
                     context,
                     configuration,
@@ -105,6 +106,7 @@ impl Primary {
     /// Closes the partition for the rest of this tenure.
     pub fn stop_serving(&mut self, state: &mut ReplicaState, context: &mut Context) {
         if std::mem::take(&mut self.is_serving) {
+            context.reads.modify_state(state.partition).group = None;
             let last_entry = state.log.get_last();
             state.unresolved_entry = (last_entry.version > state.commit_version).then_some(last_entry);
             context.notify_server(Notification::Demoted(state.partition));
@@ -138,7 +140,8 @@ impl Primary {
         if state.is_log_replica() {
             context.count_event("replication_log_replica_appointed");
         }
-        let mut primary = Self { first_version, reported_read_count: state.read_count, ..Self::default() };
+        let reported_read_count = context.reads.get_state(partition).read_count;
+        let mut primary = Self { first_version, reported_read_count, ..Self::default() };
         primary.update_followers(context, configuration, first_version, true);
         primary.append_entry(state, context, &[]);
         primary
@@ -169,7 +172,7 @@ impl Primary {
                 members.push((member, role));
             }
         }
-        (self.lease_deadline, self.read_group, self.lag) = (Instant::ZERO, None, None);
+        (self.lease_deadline, self.lag) = (Instant::ZERO, None);
         let mut previous = std::mem::take(&mut self.followers);
         for (member, role) in members {
             let peer = context.peers.ensure_peer(member, &context.map);

@@ -63,10 +63,8 @@ pub(crate) struct ReplicaState {
     pub failover_backoff: Backoff,
     pub digest: DigestState,
     pub size_bytes: u64,
-    pub read_count: u64,
     /// The reads that it has answered as a backup since the last report.
     pub backup_read_count: u64,
-    pub last_read_arrival: Instant,
     /// Present while the server has a cache of this replica, and does not serve it as the primary.
     pub cache: Option<BackupCache>,
     pub last_backup_read: Option<(Instant, EntryId)>,

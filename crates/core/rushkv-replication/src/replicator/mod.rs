@@ -28,7 +28,10 @@ use rushkv_types::frame::{FrameError, FrameKind, split_frame, take_value};
 use rushkv_types::storage::{
     ApplyPayloads, MAX_START_RESERVE_BYTES, Storage, StorageError, StorageResult, compute_tombstone_budget,
 };
-use rushkv_types::{Duration, Instant, JobProgress, Member, PartitionId, Random, StoreId, WallTime};
+use rushkv_types::{
+    Duration, Instant, JobProgress, Member, PartitionId, Random, StoreId, WallTime, prefetch_start,
+    prefetch_value,
+};
 use smallvec::SmallVec;
 
 use self::link_check::LinkCheck;
@@ -40,6 +43,7 @@ use crate::cluster::map_relay::MapRelay;
 use crate::cluster::promise::Promise;
 use crate::health::classifier::Health;
 use crate::protocol::context::Context;
+use crate::protocol::follower::Follower;
 use crate::protocol::messages::{Envelope, FrameHeader, Message};
 use crate::protocol::peers::Sender;
 use crate::protocol::replica::{Replica, Replicas, Role};
@@ -322,10 +326,22 @@ impl Replicator {
                 *body = &[];
                 break;
             };
-            self.prefetch_replica(envelope.partition);
+            self.prefetch_receiver(&envelope);
             envelopes.push(envelope);
         }
         envelopes
+    }
+
+    /// Prefetches the state that the handler of `envelope` needs. Most of the size of a replica is that of a primary's role.
+    #[inline]
+    fn prefetch_receiver(&self, &Envelope { partition, ref message, .. }: &Envelope<'_>) {
+        let Some(replica) = self.replicas.get(partition) else { return };
+        if matches!(message, Message::Acknowledge(_)) {
+            return prefetch_value(replica);
+        }
+        prefetch_value(&replica.state);
+        prefetch_start(&replica.role, size_of::<Follower>());
+        self.context.map.find_configuration(partition).inspect(|each| prefetch_value(&each.recovery_epoch));
     }
 
     fn resume_header_waiters(&mut self) {

@@ -353,11 +353,13 @@ impl Replicator {
                 is_serving: primary.is_reported_available,
                 failed_stores: primary.list_failed_stores(context),
                 copies,
-                read_rate: compute_rate(
-                    interval,
-                    replica.read_count
-                        - std::mem::replace(&mut primary.reported_read_count, replica.read_count),
-                ),
+                read_rate: {
+                    let read_count = context.reads.get_state(replica.partition).read_count;
+                    compute_rate(
+                        interval,
+                        read_count - std::mem::replace(&mut primary.reported_read_count, read_count),
+                    )
+                },
                 write_rate: compute_rate(interval, std::mem::take(&mut primary.write_count)),
                 size_bytes: replica.size_bytes,
                 has_digest_mismatch: primary.has_digest_mismatch,

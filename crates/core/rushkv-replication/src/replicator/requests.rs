@@ -53,8 +53,11 @@ impl Replicator {
 
     /// Starts loading the state that a request for `partition` needs into the processor's cache.
     #[inline]
-    pub fn prefetch_replica(&self, partition: PartitionId) {
-        self.replicas.get(partition).inspect(|replica| prefetch_value(*replica));
+    pub fn prefetch_replica(&self, partition: PartitionId, is_write: bool) {
+        // A held read needs no replica.
+        if is_write || !self.context.settings.lease_period.is_zero() {
+            self.replicas.get(partition).inspect(|replica| prefetch_value(*replica));
+        }
     }
 
     /// Decides what to do with a request that had arrived at `arrival`. `partition` must be in the map.
@@ -130,7 +133,11 @@ impl Replicator {
     /// none, or [`Self::get_route`] must decide because the partition is not served or its followers are late.
     #[inline]
     pub fn find_read_group(&mut self, partition: PartitionId, arrival: Arrival) -> Option<ReadGroup> {
-        self.replicas.find_primary(partition)?.0.find_read_group(&self.context, arrival.time)
+        let group = &mut self.context.reads.modify_state(partition).group;
+        if group.is_none() {
+            *group = self.replicas.get(partition)?.as_primary()?.find_read_group();
+        }
+        (*group).filter(|&group| self.context.is_renewal_expected(group, arrival.time))
     }
 
     /// Succeeds if the reads of `group` up to `arrival` may be answered, unless their partition has been demoted since they
@@ -143,10 +150,8 @@ impl Replicator {
     /// Counts a read of `arrival` that this server has answered as the primary.
     #[inline]
     pub fn record_read(&mut self, partition: PartitionId, arrival: Arrival) {
-        if let Some(Replica { state, .. }) = self.replicas.get_mut(partition) {
-            state.read_count += 1;
-            state.last_read_arrival = state.last_read_arrival.max(arrival.time);
-        }
+        let state = self.context.reads.modify_state(partition);
+        (state.read_count, state.last_arrival) = (state.read_count + 1, state.last_arrival.max(arrival.time));
     }
 
     /// Records the end of a turn, whether it left client requests for the next one, and whether any request waits
@@ -318,8 +323,8 @@ impl Replicator {
             recovery_epoch: replica.state.recovery_epoch,
             is_log_replica: replica.state.log_start.is_some(),
             is_reconciled: replica.as_primary().is_some_and(|primary| primary.is_reconciled),
-            last_read_arrival: replica.state.last_read_arrival,
-            read_count: replica.state.read_count,
+            last_read_arrival: self.context.reads.get_state(partition).last_arrival,
+            read_count: self.context.reads.get_state(partition).read_count,
             last_backup_read: replica.state.last_backup_read,
         })
     }

@@ -1,7 +1,7 @@
 //! Looks ahead in a connection's input, so that the data of the next requests is fetched from memory in
 //! parallel. Nothing here validates input or affects a result.
 
-use rushkv_commands::{Key, build_session_name};
+use rushkv_commands::{Key, build_session_name, find_command};
 use rushkv_replication::Notification;
 use rushkv_resp::native::{ClientFrame, parse_client_frame};
 use rushkv_resp::peek_request;
@@ -35,22 +35,27 @@ impl Server {
         let (mut requests, mut offset) = (SmallVec::<[_; LOOKAHEAD_REQUESTS]>::new(), 0);
         while requests.len() < LOOKAHEAD_REQUESTS {
             let request = match is_native {
-                false => peek_request(&window[offset..]).map(|(key, length)| (key, length, None)),
+                false => peek_request(&window[offset..]).map(|(elements, length)| (elements, length, None)),
                 true => match parse_client_frame(&window[offset..]) {
                     Ok(Some((ClientFrame::Call(call), length))) => {
-                        peek_request(call.commands).map(|(key, _)| (key, length, call.envelope))
+                        peek_request(call.commands).map(|(elements, _)| (elements, length, call.envelope))
                     }
                     _ => None,
                 },
             };
-            let Some((key, length, envelope)) = request else { break };
+            let Some(([name, key], length, envelope)) = request else { break };
             offset += length;
             // A single request has nothing to overlap with.
             if requests.is_empty() && offset == input.len() {
                 return offset;
             }
             let partition = get_partition(compute_slot(key), partition_count);
-            self.replicator.prefetch_replica(partition);
+            let is_write = if is_native {
+                envelope.is_some()
+            } else {
+                find_command(name).is_some_and(|spec| spec.is_write())
+            };
+            self.replicator.prefetch_replica(partition, is_write);
             requests.push((partition, key, envelope.map(build_session_name)));
         }
         // A run of one key has no misses to overlap, and probably continues. Hashing its key would be wasted.

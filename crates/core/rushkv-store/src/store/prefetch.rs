@@ -4,7 +4,7 @@
 //! the chains of a batch level by level overlaps those misses. No level branches on a value that it has loaded.
 
 use rushkv_commands::Key;
-use rushkv_types::{PartitionId, Version, prefetch_value};
+use rushkv_types::{PartitionId, Version, prefetch_start, prefetch_value};
 use smallvec::SmallVec;
 
 use super::Store;
@@ -41,7 +41,7 @@ impl Store {
         });
         let mut hashes = SmallVec::<[_; 2 * PREFETCH_KEYS]>::new();
         for (partition, write) in writes.take(PREFETCH_KEYS) {
-            prefetch_start(&write.payload);
+            prefetch_start(&write.payload[..], MAX_PREFETCH_BYTES);
             write.key_hashes.iter().flatten().for_each(|&hash| hashes.push((partition, hash)));
         }
         hashes.chunks(PREFETCH_KEYS).for_each(|hashes| prefetch_hashes(hashes, true));
@@ -63,11 +63,6 @@ impl Store {
     }
 }
 
-#[inline]
-fn prefetch_start(bytes: &[u8]) {
-    prefetch_value(&bytes[..bytes.len().min(MAX_PREFETCH_BYTES)]);
-}
-
 fn prefetch_hashes(hashes: &[(&Partition, KeyHash)], is_commit: bool) {
     let shards: Batch<_> =
         hashes.iter().map(|&(partition, hash)| (partition.cache.get_shard(hash), hash)).collect();
@@ -80,7 +75,7 @@ fn prefetch_hashes(hashes: &[(&Partition, KeyHash)], is_commit: bool) {
     }
     let mut collections = Batch::new();
     for object in objects {
-        prefetch_start(object.get_bytes());
+        prefetch_start(object.get_bytes(), MAX_PREFETCH_BYTES);
         object.overlay.iter().for_each(|overlay| overlay.prefetch_fields());
         if let Some(elements) = object.elements.as_deref() {
             prefetch_value(elements);
