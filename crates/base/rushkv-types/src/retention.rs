@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::extension::Extension;
+use crate::history::HistoryPoint;
 use crate::{ClusterMap, EntryId, Epoch};
 
 /// The bounds of the retained log of each partition. An entry is deleted when it exceeds either.
@@ -56,6 +57,8 @@ pub struct LogCursor {
     pub recovery_epoch: Epoch,
     /// The entry.
     pub entry: EntryId,
+    /// The map of the primary that has read the entry. Entry ids repeat after a rollback, and points do not.
+    pub point: HistoryPoint,
 }
 
 /// Why the entries after a [`LogCursor`] cannot be read.

@@ -150,8 +150,8 @@ mod tests {
 
     fn build_cursor(version: u64) -> LogCursor {
         LogCursor {
-            recovery_epoch: Epoch::NONE,
             entry: EntryId { epoch: Epoch::FIRST, version: Version(version) },
+            ..LogCursor::default()
         }
     }
 

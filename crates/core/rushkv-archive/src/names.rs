@@ -1,5 +1,6 @@
 //! The names of objects. Each is a list of numbers, and sorts by its generation and its version.
 
+use rushkv_types::history::HistoryPoint;
 use rushkv_types::retention::LogCursor;
 use rushkv_types::{ClusterId, EntryId, Epoch, PartitionId, Version, WallTime};
 use serde::{Deserialize, Serialize};
@@ -27,12 +28,17 @@ fn parse_fields<const N: usize>(name: &str) -> Option<(Generation, Version, [u64
     Some((Generation { sequence, epoch: Epoch(epoch) }, Version(version), rest.try_into().ok()?))
 }
 
-fn format_cursor(generation: Generation, LogCursor { recovery_epoch, entry }: LogCursor) -> String {
-    format!("{}-{}-{}", generation.format_prefix(entry.version), entry.epoch.0, recovery_epoch.0)
+fn format_cursor(generation: Generation, LogCursor { recovery_epoch, entry, point }: LogCursor) -> String {
+    let (prefix, HistoryPoint { revision, term_id }) = (generation.format_prefix(entry.version), point);
+    format!("{prefix}-{}-{}-{revision}-{term_id}", entry.epoch.0, recovery_epoch.0)
 }
 
-fn build_cursor(version: Version, epoch: u64, recovery_epoch: u64) -> LogCursor {
-    LogCursor { recovery_epoch: Epoch(recovery_epoch), entry: EntryId { epoch: Epoch(epoch), version } }
+/// Returns the generation, the cursor and the two further numbers in `name`.
+fn parse_cursor(name: &str) -> Option<(Generation, LogCursor, [u64; 2])> {
+    let (generation, version, [epoch, recovery_epoch, revision, term_id, rest @ ..]) =
+        parse_fields::<6>(name)?;
+    let (entry, point) = (EntryId { epoch: Epoch(epoch), version }, HistoryPoint { revision, term_id });
+    Some((generation, LogCursor { recovery_epoch: Epoch(recovery_epoch), entry, point }, rest))
 }
 
 /// Describes a complete snapshot.
@@ -50,8 +56,8 @@ pub struct SnapshotName {
 
 impl SnapshotName {
     pub(crate) fn parse_name(name: &str) -> Option<Self> {
-        let (generation, version, [epoch, recovery_epoch, time, byte_count]) = parse_fields(name)?;
-        Some(Self { generation, cursor: build_cursor(version, epoch, recovery_epoch), time, byte_count })
+        let (generation, cursor, [time, byte_count]) = parse_cursor(name)?;
+        Some(Self { generation, cursor, time, byte_count })
     }
 
     pub(crate) fn get_page_name(&self, index: u64) -> PageName {
@@ -97,10 +103,8 @@ pub struct LogName {
 
 impl LogName {
     pub(crate) fn parse_name(name: &str, byte_count: u64) -> Option<Self> {
-        let (generation, version, [epoch, recovery_epoch, previous_version, last_time]) = parse_fields(name)?;
-        let (previous_version, cursor) =
-            (Version(previous_version), build_cursor(version, epoch, recovery_epoch));
-        Some(Self { generation, previous_version, cursor, last_time, byte_count })
+        let (generation, cursor, [previous_version, last_time]) = parse_cursor(name)?;
+        Some(Self { generation, previous_version: Version(previous_version), cursor, last_time, byte_count })
     }
 }
 

@@ -8,7 +8,7 @@ use std::process::{Child, ChildStdout, Command, Stdio};
 
 use anyhow::ensure;
 use common::secure_cluster::SecureCluster;
-use common::{ClusterSettings, TIMEOUT, wait_until};
+use common::{Cluster, ClusterSettings, Role, TIMEOUT, wait_until};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
 
@@ -56,6 +56,15 @@ impl Drop for Consumer {
 
 fn build_string_event(key: &str, value: &str) -> Value {
     json!({"op": "update", "key": key, "expires_at_ms": null, "type": "string", "value": value})
+}
+
+/// Also makes all members write a checkpoint.
+fn wait_for_health(cluster: &SecureCluster) {
+    let require_health = || {
+        ensure!(cluster.run_admin_line("status --json")?.contains(r#""healthy":true"#), "not healthy");
+        cluster.run_admin_line("verify")
+    };
+    wait_until(TIMEOUT, require_health).unwrap();
 }
 
 fn check_each_type(cluster: &SecureCluster, consumer: &mut Consumer) {
@@ -109,11 +118,7 @@ fn feed_has_each_permitted_write_once_across_restarts_and_reports_gaps() {
         }
         consumer.stop_process();
         cluster.restart_nodes(&[name]).unwrap();
-        let require_health = || {
-            ensure!(cluster.run_admin_line("status --json")?.contains(r#""healthy":true"#), "not healthy");
-            cluster.run_admin_line("verify")
-        };
-        wait_until(TIMEOUT, require_health).unwrap();
+        wait_for_health(&cluster);
         consumer = Consumer::start(&cluster, "admin", &cursor, &[]);
     }
 
@@ -146,4 +151,38 @@ fn feed_has_each_permitted_write_once_across_restarts_and_reports_gaps() {
         Ok(())
     };
     wait_until(TIMEOUT, require_gap).unwrap();
+}
+
+#[test]
+fn cursor_from_before_a_rollback_of_all_nodes_is_a_gap_although_its_entry_id_repeats() {
+    let settings = ClusterSettings {
+        server_count: 3,
+        manager_count: 1,
+        partition_count: 1,
+        ..ClusterSettings::default()
+    };
+    let mut cluster = SecureCluster::start(settings);
+    cluster.run_admin_line("changes enable").unwrap();
+    let (nodes, cursor) = (
+        [Role::Server, Role::Manager].map(|role| cluster.list_nodes(role)).concat(),
+        cluster.directory.path().join("cursor"),
+    );
+    let restart_cluster = |cluster: &mut SecureCluster,
+                           change_disk: fn(&Cluster, &str) -> anyhow::Result<()>| {
+        cluster.kill_nodes(&nodes).unwrap();
+        nodes.iter().for_each(|name| change_disk(cluster, name).unwrap());
+        cluster.restart_nodes(&nodes).unwrap();
+        wait_for_health(cluster);
+    };
+    restart_cluster(&mut cluster, Cluster::save_disk);
+    let mut consumer = Consumer::start(&cluster, "admin", &cursor, &[]);
+    cluster.execute_line("SET abandoned 1");
+    assert_eq!(consumer.read_event(), build_string_event("abandoned", "1"));
+    consumer.stop_process();
+    restart_cluster(&mut cluster, Cluster::restore_disk);
+    cluster.reconnect_client();
+    (0..10).for_each(|index| _ = cluster.execute_line(&format!("SET key {index}")));
+    let mut consumer = Consumer::start(&cluster, "admin", &cursor, &["--skip-gaps"]);
+    assert_eq!(consumer.read_event(), json!({"op": "gap", "cause": "diverged"}));
+    assert_eq!(consumer.read_event(), build_string_event("key", "0"));
 }

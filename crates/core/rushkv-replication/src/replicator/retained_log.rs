@@ -25,7 +25,7 @@ pub enum LogProgress {
     Recent(u64),
     /// [`Replicator::open_retained_log`] must read the entries after it from the engine.
     Stored,
-    /// It is from a later primary.
+    /// It is from a later primary, or from another history if this primary is confirmed afterwards.
     Ahead,
     /// It is from another history.
     Diverged,
@@ -80,26 +80,26 @@ impl Replicator {
         let state = self.get_promoted_state(partition);
         let entry =
             state.log.get_id(state.find_last_complete_version()).expect("the applied entry is in the log");
-        LogCursor { recovery_epoch: state.recovery_epoch, entry }
+        LogCursor { recovery_epoch: state.recovery_epoch, entry, point: self.context.map.get_point() }
     }
 
     /// Returns the cursor after the entries that the engine holds of a promoted partition.
     pub fn get_applied_cursor(&self, partition: PartitionId) -> LogCursor {
         let state = self.get_promoted_state(partition);
         let entry = state.log.get_id(state.applied_version).expect("the applied entry is in the log");
-        LogCursor { recovery_epoch: state.recovery_epoch, entry }
+        LogCursor { recovery_epoch: state.recovery_epoch, entry, point: self.context.map.get_point() }
     }
 
     /// Compares `cursor` with the log of a promoted partition.
     pub fn locate_cursor(&self, partition: PartitionId, cursor: LogCursor) -> LogProgress {
-        let (state, LogCursor { recovery_epoch, entry }) = (self.get_promoted_state(partition), cursor);
-        if recovery_epoch > state.recovery_epoch
-            || entry.version > state.commit_version && entry.epoch > state.log.get_last().epoch
-        {
+        let (state, map) = (self.get_promoted_state(partition), &self.context.map);
+        let LogCursor { recovery_epoch, entry, point } = cursor;
+        // The map of a primary follows every map in which a predecessor was the primary.
+        if point.revision > map.revision {
             return LogProgress::Ahead;
         }
         // A salvage removes keys without an entry, so any recovery with data loss ends all cursors.
-        if recovery_epoch < state.recovery_epoch {
+        if !map.contains_point(point) || recovery_epoch != state.recovery_epoch {
             return LogProgress::Diverged;
         }
         match state.log.get_id(entry.version) {
@@ -146,6 +146,7 @@ impl Replicator {
         Some(Ok(RetainedLog {
             replica: state.id,
             recovery_epoch: state.recovery_epoch,
+            point: self.context.map.get_point(),
             start: cursor.map(|cursor| cursor.entry),
             base,
             recent_entries: state

@@ -9,6 +9,7 @@
 //! and trim them differently. See `journal/change-feed.md`.
 
 use rushkv_types::frame::{append_value, take_value};
+use rushkv_types::history::HistoryPoint;
 use rushkv_types::retention::{LogCursor, LogGap, LogRetention};
 use rushkv_types::storage::{
     Engine, PartWriter, Scan, StorageError, StorageResult, get_replica_data_range, get_replica_range,
@@ -155,6 +156,7 @@ impl RetentionUpdate {
 pub struct RetainedLog {
     pub(crate) replica: ReplicaId,
     pub(crate) recovery_epoch: Epoch,
+    pub(crate) point: HistoryPoint,
     /// The entry after which it is read, or `None` for the earliest that is retained.
     pub(crate) start: Option<EntryId>,
     /// The engine has the entries up to this one, and `recent_entries` follow it.
@@ -221,7 +223,7 @@ impl RetainedLog {
                 }
             }
         }
-        Ok(Ok(LogCursor { recovery_epoch: self.recovery_epoch, entry: start }))
+        Ok(Ok(LogCursor { recovery_epoch: self.recovery_epoch, entry: start, point: self.point }))
     }
 }
 

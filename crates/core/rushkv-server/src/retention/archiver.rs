@@ -388,6 +388,7 @@ impl Archiver {
             }
         }
         while scope.now >= self.next_page_at && !self.idle_snapshots.is_empty() {
+            self.next_page_at = scope.now;
             let ((owner, mut upload), store) = (self.idle_snapshots.remove(0), store.clone());
             scope.submit_job(JobLane::Archive, move |engine| {
                 let result = upload.upload_page(&*store, engine, tuning::OBJECT_BYTES);
@@ -555,7 +556,7 @@ impl Archiver {
     ) {
         let page_bytes = result.as_ref().map_or(0, |(page_bytes, _)| *page_bytes);
         let duration = Duration::from_secs_f64(page_bytes as f64 / tuning::SNAPSHOT_RATE);
-        self.next_page_at = self.next_page_at.max(scope.now) + duration;
+        self.next_page_at += duration;
         // A snapshot stays valid after a demotion, so frequent changes of primary cannot prevent all of them.
         let name = match result.inspect_err(|error| self.report_error(scope, error)) {
             Ok((_, None)) => return self.idle_snapshots.push((owner, upload)),

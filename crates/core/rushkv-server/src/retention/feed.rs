@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use rushkv_commands::is_key_permitted;
-use rushkv_replication::{LogProgress, Replicator, RetainedLog};
+use rushkv_replication::{Arrival, LogProgress, Replicator, RetainedLog};
 use rushkv_resp::{Protocol, ReplyWriter};
 use rushkv_store::WriteReader;
 use rushkv_types::driver::{ConnectionId, Host, JobLane};
@@ -54,6 +54,8 @@ struct Consumer {
     request: Option<(Origin, Instant)>,
     /// Only promoted partitions have one. Its start advances with each update.
     subscriptions: BTreeMap<PartitionId, Subscription>,
+    /// The arrival of the latest subscription.
+    subscribed_at: Arrival,
     /// The subscriptions that may have unread writes.
     changed_partitions: BTreeSet<PartitionId>,
     /// Reads continue from here, so that the backlog of one partition does not starve the others.
@@ -128,7 +130,7 @@ impl Consumer {
     /// Adds the writes that are cheap to read to the reply, and returns the logs that a job must read.
     fn read_changes(
         &mut self,
-        replicator: &Replicator,
+        replicator: &mut Replicator,
         may_start_job: bool,
     ) -> StorageResult<Vec<(Subscription, RetainedLog)>> {
         let (mut free_bytes, mut logs) = (MAX_INLINE_BYTES, Vec::new());
@@ -147,14 +149,23 @@ impl Consumer {
                 FeedStart::After(cursor) => Some(cursor),
             };
             match cursor.map(|cursor| (cursor, replicator.locate_cursor(partition, cursor))) {
-                Some((_, LogProgress::UpToDate | LogProgress::Ahead)) => {}
+                Some((_, LogProgress::UpToDate)) => {}
+                Some((_, LogProgress::Ahead)) => {
+                    match replicator.confirm_primary(partition, self.subscribed_at) {
+                        true => self.add_result(subscription, Err(LogGap::Diverged)),
+                        false => _ = self.changed_partitions.insert(partition),
+                    }
+                }
                 Some((cursor, LogProgress::Recent(byte_count))) if byte_count <= free_bytes => {
                     let mut reader = WriteReader::default();
                     for (entry, payload) in replicator.iter_recent_entries(partition, cursor) {
                         reader.push_entry(entry, payload, |key| self.filter.is_selected(key))?;
                     }
                     free_bytes -= byte_count;
-                    self.add_result(subscription, Ok((reader, cursor)));
+                    self.add_result(
+                        subscription,
+                        Ok((reader, LogCursor { point: replicator.get_map().get_point(), ..cursor })),
+                    );
                 }
                 _ if !may_start_job || logs.len() == MAX_JOB_PARTITIONS => {
                     _ = self.changed_partitions.insert(partition)
@@ -214,6 +225,7 @@ pub(crate) fn run_changes(server: &mut Server, call: &mut Invocation<'_>) -> Com
     consumer.request = Some((origin, server.now + FEED_HEARTBEAT_INTERVAL));
     for subscription in request.subscriptions {
         if server.promoted_partitions.contains(&subscription.partition) {
+            consumer.subscribed_at = server.replicator.get_arrival(server.now);
             consumer.subscriptions.insert(subscription.partition, subscription);
             consumer.changed_partitions.insert(subscription.partition);
         }
@@ -235,6 +247,7 @@ impl Server {
             filter: Arc::new(KeyFilter { prefix, permitted_prefixes }),
             request: None,
             subscriptions: BTreeMap::new(),
+            subscribed_at: Arrival::default(),
             changed_partitions: BTreeSet::new(),
             next_partition: PartitionId::FIRST,
             sent_addresses: topology.addresses.clone(),
@@ -316,7 +329,7 @@ impl Server {
             && self.now >= consumer.next_read_at
         {
             consumer.next_read_at = self.now + REPLY_INTERVAL;
-            match consumer.read_changes(&self.replicator, *job_count < MAX_JOB_COUNT) {
+            match consumer.read_changes(&mut self.replicator, *job_count < MAX_JOB_COUNT) {
                 Ok(logs) if logs.is_empty() => {}
                 Ok(logs) => {
                     (consumer.has_job, *job_count) = (true, *job_count + 1);

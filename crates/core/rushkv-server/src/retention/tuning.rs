@@ -22,8 +22,8 @@ pub(super) mod archive {
     pub const OBJECT_BYTES: usize = 4 << 20;
     /// The most concurrent listings and uploads of logs.
     pub const MAX_JOB_COUNT: usize = 8;
-    /// The most concurrent snapshots. Each keeps overwritten data on disk.
-    pub const MAX_SNAPSHOT_COUNT: usize = 4;
+    /// The most concurrent snapshots. Each keeps overwritten data on disk, and their pages take cores from requests.
+    pub const MAX_SNAPSHOT_COUNT: usize = 1;
     /// The uncompressed bytes per second of all snapshots of a server, which takes five minutes for 10 GB.
     pub const SNAPSHOT_RATE: f64 = 32e6;
     /// A partition gets a new snapshot when the log since the last one exceeds both that and this size, or has this many

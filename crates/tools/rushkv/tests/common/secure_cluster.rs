@@ -13,6 +13,7 @@ use super::{BINARY, Cluster, ClusterSettings, create_memory_directory};
 /// Has the users `admin`, and `inbox`, which only reads the keys that start with `inbox:`.
 pub struct SecureCluster {
     cluster: Cluster,
+    config: ClientConfig,
     client: Client,
     pub runtime: Runtime,
     pub directory: TempDir,
@@ -36,8 +37,13 @@ impl SecureCluster {
         let (mut config, runtime) = (ClientConfig::new(cluster.list_addresses()), Runtime::new().unwrap());
         config.load_credentials(&PathBuf::from(credentials).join("clients/admin")).unwrap();
         config.settings.call_timeout = super::TIMEOUT;
-        let client = runtime.block_on(async { Client::new(config) });
-        Self { cluster, client, runtime, directory }
+        let client = runtime.block_on(async { Client::new(config.clone()) });
+        Self { cluster, config, client, runtime, directory }
+    }
+
+    /// Replaces the client, whose routes a rollback has made invalid.
+    pub fn reconnect_client(&mut self) {
+        self.client = self.runtime.block_on(async { Client::new(self.config.clone()) });
     }
 
     /// Returns the command `rushkv SUBCOMMAND` of `user`.
