@@ -21,6 +21,11 @@ const ACTIVITY_PER_USE: Duration = Duration::from_millis(50);
 /// Uses within this time count as one, because a request uses its peers at each of its steps. It is also the activity of an
 /// isolated use, which ends before the first periodic probe.
 const USE_MERGE_PERIOD: Duration = Duration::from_millis(12);
+/// A silence is unusual from this multiple of the mean gap between frames, and from this multiple of the peak latency.
+const GAP_FACTOR: u32 = 8;
+const PEAK_FACTOR: u32 = 3;
+/// The inverse weight of a new gap in the mean.
+const GAP_WINDOW: u32 = 16;
 const MAX_PROBE_INTERVAL: Duration = Duration::from_millis(200);
 /// A peer that is not linked counts in the comparison of latencies for this long after a backup has probed it.
 const REFERENCE_LIFETIME: Duration = Duration::from_secs(2);
@@ -95,6 +100,9 @@ pub(crate) struct PeerMonitor {
     peer_sent_at: Instant,
     received_at: Instant,
     latest_echo: Instant,
+    /// The mean time between frames with a new echo.
+    mean_gap: Duration,
+    echoed_at: Instant,
     /// The end of the peer's latest outage. It answers the frames that were queued during the outage one by one.
     recovered_at: Instant,
     is_probe_queued: bool,
@@ -126,6 +134,8 @@ impl PeerMonitor {
             return false;
         }
         self.latest_echo = echo.time;
+        let gap = (clock.now - std::mem::replace(&mut self.echoed_at, clock.now)).min(self.outage_latency);
+        self.mean_gap = (self.mean_gap * (GAP_WINDOW - 1) + gap) / GAP_WINDOW;
         self.checked_at.take_if(|time| echo.time >= *time);
         let answered_probe = self.window.pending_since.take_if(|_| echo.time >= self.first_probe_at);
         // A pause of this process would distort the sample.
@@ -229,6 +239,11 @@ impl PeerMonitor {
         self.timeout * 2 / 3
     }
 
+    /// Returns the silence that a pair with much traffic and without recent stalls does not have, so its probe need not wait.
+    fn compute_unusual_silence(&self, now: RunTime) -> Duration {
+        (self.mean_gap * GAP_FACTOR).max(self.window.get_peak(now) * PEAK_FACTOR).max(TICK_INTERVAL)
+    }
+
     /// Returns whether a watched peer should be probed now.
     pub fn is_probe_due(&self, clock: &Clock) -> bool {
         let mut interval = self.get_probe_interval();
@@ -239,6 +254,8 @@ impl PeerMonitor {
         let now = clock.now + TICK_INTERVAL / 2;
         if self.window.pending_since.is_some() {
             now - self.last_probe_at >= (interval / 2).max(self.window.get_floor().min(MAX_PROBE_INTERVAL))
+        } else if now - self.echoed_at >= self.compute_unusual_silence(clock.run_time) {
+            true
         } else if self.is_active(clock.run_time) {
             now - self.latest_echo >= interval
         } else {
