@@ -160,7 +160,8 @@ impl Balancer<'_> {
             let receiver =
                 receivers.min_by_key(|store| (stores[*store].load, stores[*store].primaries.len()));
             if let Some(receiver) = receiver.filter(|_| partition.is_settled) {
-                self.record_path(&[(index, receiver)], MoveReason::PrimaryLoad);
+                // Like a failover, relief waits for no budget. Swaps toward saturated stores may have used it up.
+                self.record_swap((index, receiver), MoveReason::PrimaryLoad, true);
             }
         }
     }
@@ -219,12 +220,14 @@ impl Balancer<'_> {
             self.free_swap_count = 0;
         }
         let is_ready = self.free_swap_count > 0;
-        self.free_swap_count = self.free_swap_count.saturating_sub(path.len());
-        for &(index, receiver) in path {
-            self.incoming_counts[receiver] += 1;
-            let targets = self.model.partitions[index].targets.clone();
-            self.model.record_move(index, targets, Some(receiver), reason, is_ready);
-        }
+        path.iter().for_each(|&hop| self.record_swap(hop, reason, is_ready));
+    }
+
+    fn record_swap(&mut self, (index, receiver): Hop, reason: MoveReason, is_ready: bool) {
+        self.free_swap_count = self.free_swap_count.saturating_sub(1);
+        self.incoming_counts[receiver] += 1;
+        let targets = self.model.partitions[index].targets.clone();
+        self.model.record_move(index, targets, Some(receiver), reason, is_ready);
     }
 
     /// Returns the shortest path from `source` to `goal` that raises no store's load above `ceiling`.

@@ -300,6 +300,14 @@ fn slow_store_keeps_only_its_limit_of_primaries_until_that_ends() {
 }
 
 #[test]
+fn relief_of_a_slow_store_waits_for_no_swap_budget() {
+    let mut fleet = Fleet::new(1, 4, 400, 1, 1);
+    fleet.run_until_settled();
+    fleet.primary_limits.insert(fleet.stores[0], 0);
+    assert!(fleet.compute_plan().ready.len() >= 100);
+}
+
+#[test]
 fn full_target_list_gets_a_working_target_during_a_mass_failure() {
     let mut fleet = Fleet::new(1, 6, 12, 1, 1);
     let configuration = &mut fleet.map.partitions[0];
