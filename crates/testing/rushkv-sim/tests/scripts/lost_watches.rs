@@ -74,6 +74,21 @@ fn transaction_that_follows_a_new_primary_without_its_watch_is_refused_once() {
 }
 
 #[test]
+fn transaction_that_another_server_forwards_from_an_old_connection_is_refused() {
+    run_script(|script| {
+        let old_session = script.open_session(script.get_members()[1]);
+        script.run_for(2_100);
+        let session = watch_key(script, "{w}");
+        script.simulation.world.close_client_end(session);
+        change_key(script, "{w}");
+        script.send_lines(old_session, "SET {w}:other 1\nMULTI\nSET {w} lost\nEXEC");
+        let replies = [(); 4].map(|()| script.read_session_text(old_session));
+        assert_eq!(replies, ["OK", "OK", "QUEUED", "UNCERTAIN"]);
+        assert!(script.count_probe("server_request_forwarded") > 0);
+    });
+}
+
+#[test]
 fn transaction_that_follows_a_long_outage_of_all_members_is_refused() {
     let mut script = Script::start_cluster(1, |_| {});
     watch_key(&mut script, "{w}");

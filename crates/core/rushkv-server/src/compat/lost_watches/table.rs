@@ -9,6 +9,7 @@ use rushkv_types::driver::ConnectionId;
 use rushkv_types::{Duration, Instant, PartitionId, Slot, Version};
 
 use crate::executor::request::RequestHeader;
+use crate::forwarding::tunnel::is_tunnel;
 
 /// The longest time that a library is assumed to need for a reconnect, while the partition has one primary.
 const RECONNECT_TIMEOUT: Duration = Duration::from_secs(60);
@@ -58,6 +59,8 @@ pub(super) struct Session {
     pub user: String,
     pub id: u64,
     pub connected_at: Instant,
+    /// A library that has lost its connection to the primary tries the other servers, on connections of any age.
+    pub is_forwarded: bool,
     /// Identifies a transaction whose request may arrive again. It is the age in its annotation.
     pub request_id: Option<Duration>,
 }
@@ -137,7 +140,15 @@ impl Session {
     /// Returns the session with `id`, whose connection had `age` at the arrival of `header`.
     pub fn new(header: &RequestHeader, slots: Vec<Slot>, user: String, id: u64, age: Duration) -> Self {
         let connected_at = Instant(header.received_at.0.saturating_sub(age.as_nanos() as u64));
-        Self { slots, user, id, connected_at, request_id: (!header.origin.is_ordered()).then_some(age) }
+        let is_forwarded = is_tunnel(header.origin.connection);
+        Self {
+            slots,
+            user,
+            id,
+            connected_at,
+            is_forwarded,
+            request_id: (!header.origin.is_ordered()).then_some(age),
+        }
     }
 }
 
@@ -162,14 +173,14 @@ impl PartitionWatches {
             let opened_at = entry.opened_at.unwrap_or(Instant::ZERO);
             let is_unrelated = id.session_id == session.id
                 || checked_at > Some(opened_at)
-                || session.connected_at + HANDSHAKE_TIMEOUT < opened_at;
+                || !session.is_forwarded && session.connected_at + HANDSHAKE_TIMEOUT < opened_at;
             let conflict = match entry.owner {
                 _ if is_unrelated => return None,
                 // The sweep has not noticed this loss yet.
                 Owner::Connection(connection) if !is_connected(connection) => Conflict::Refuse,
                 _ if session.connected_at > entry.updated_at + RECONNECT_TIMEOUT => return None,
                 Owner::None => Conflict::Refuse,
-                _ if session.connected_at >= opened_at => Conflict::AwaitThenRefuse,
+                _ if session.is_forwarded || session.connected_at >= opened_at => Conflict::AwaitThenRefuse,
                 _ => Conflict::AwaitThenAdmit,
             };
             Some((conflict, &entry.record))
@@ -345,6 +356,7 @@ mod tests {
             user: "user".into(),
             id: 2,
             connected_at: Instant(1),
+            is_forwarded: false,
             request_id: Some(Duration::from_millis(age_ms)),
         };
         let watches = table.get_partition(partition);
