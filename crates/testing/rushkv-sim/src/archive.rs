@@ -60,9 +60,11 @@ impl SimulatedStore {
         self.0.lock().expect("a panic ends the run")
     }
 
-    /// Makes this share of the calls fail, before or after their effect.
+    /// Makes this share of the calls fail, before or after their effect. All late writes take effect now.
     pub fn set_failure_percent(&self, failure_percent: u64) {
-        self.lock_state().failure_percent = failure_percent;
+        let state = &mut *self.lock_state();
+        state.objects.extend(state.late_writes.drain(..));
+        state.failure_percent = failure_percent;
     }
 
     fn begin_call(&self) -> (MutexGuard<'_, StoreState>, ArchiveResult<()>) {

@@ -86,6 +86,8 @@ fn write_users(cluster: &SecureCluster, value: &str) {
             format!("RPUSH {user}:queue {value} {value}-end"),
             format!("LPOP {user}:queue"),
             format!("SET {user}:{value} 1"),
+            format!("HPEXPIREAT {user}:profile 4000000000000 FIELDS 1 {value}"),
+            format!("XADD {user}:events MAXLEN 2 * name {value}"),
         ] {
             cluster.execute_line(&command);
         }
@@ -101,8 +103,12 @@ fn read_users(cluster: &SecureCluster) -> BTreeMap<String, String> {
         "SMEMBERS {}:friends",
         "LRANGE {}:queue 0 -1",
     ];
-    let reads =
-        reads.into_iter().chain(["ZRANGE {}:inbox 0 -1 WITHSCORES", "MGET {}:first {}:second {}:third"]);
+    let reads = reads.into_iter().chain([
+        "ZRANGE {}:inbox 0 -1 WITHSCORES",
+        "XRANGE {}:events - +",
+        "HPEXPIRETIME {}:profile FIELDS 3 first second last",
+        "MGET {}:first {}:second {}:third",
+    ]);
     let commands = reads
         .flat_map(|read| (0..USER_COUNT).map(move |index| read.replace("{}", &format!("{{user:{index}}}"))));
     commands.map(|command| (command.clone(), format!("{:?}", cluster.execute_line(&command)))).collect()
@@ -146,7 +152,7 @@ fn bucket_restores_a_hash_key_a_prefix_and_a_whole_cluster_to_a_time_before_a_fa
 
     let restore = format!("archive restore {archive} --time {time}");
     let preview = cluster.run_admin_line(&format!("{restore} --hash-key user:3")).unwrap();
-    assert!(preview.starts_with("would replace 7 keys by the 7 keys that 1 partitions"), "{preview}");
+    assert!(preview.starts_with("would replace 8 keys by the 8 keys that 1 partitions"), "{preview}");
     assert_eq!(read_users(&cluster), expected);
     for (selection, pattern) in [("--hash-key user:3", "{user:3}"), ("--prefix {user:1", "{user:1")] {
         cluster.run_admin_line(&format!("{restore} {selection} --apply")).unwrap();

@@ -217,6 +217,44 @@ fn store_without_a_manifest_and_a_catalog_exports_its_latest_values_and_its_whol
 }
 
 #[test]
+fn salvage_before_the_finalization_supersedes_each_affected_replica() {
+    let directory = tempfile::tempdir().unwrap();
+    let fixture = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../../tests/compatibility/bdb8bec.tar.xz");
+    assert!(
+        Command::new("tar")
+            .arg("-xf")
+            .arg(fixture)
+            .arg("-C")
+            .arg(directory.path())
+            .status()
+            .unwrap()
+            .success()
+    );
+    let directory = directory.path().join("data/server-0");
+    let (engine_path, disk) = (directory.join("engine"), FileDisk::new(&directory.join("log")));
+    let expected = read_contents(&directory);
+    let paths = list_files(&engine_path, |name| name.ends_with(".sst"));
+    let path = paths.iter().max_by_key(|path| path.metadata().unwrap().len()).unwrap();
+    OpenOptions::new().write(true).open(path).unwrap().write_all_at(b"corrupt", 100_000).unwrap();
+    let settings = ReplicationSettings::new(StoreInfo::default(), Vec::new());
+    remove_lost_tables(&engine_path, ENGINE_SETTINGS, decode_version, |engine, lost_tables| {
+        let model = DataModel { apply_payloads, remove_damaged_slots };
+        salvage_replicas(&settings, model, Storage { disk: &disk, engine }, lost_tables, 1).map(drop)
+    })
+    .unwrap();
+
+    let contents = read_contents(&directory);
+    assert!(contents.logs.len() < expected.logs.len());
+    assert!(
+        expected.replicas.keys().all(|prefix| contents.replicas.contains_key(prefix)),
+        "a replica is deleted"
+    );
+    let engine = RocksEngine::open(&engine_path, ENGINE_SETTINGS).unwrap();
+    let store = read_store(Storage { disk: &disk, engine: &engine }).unwrap();
+    assert!(store.versions.has_extensible_storage() && store.iter_superseded().count() > 0);
+}
+
+#[test]
 fn corrupt_block_loses_only_its_own_keys() {
     let directory = tempfile::tempdir().unwrap();
     let build_key = |index: u32| [&[1; 17][..], &index.to_be_bytes()].concat();
