@@ -65,6 +65,7 @@ define_scenario_tests! {
     backlog_of_a_power_loss_is_served: PowerLoss, "write_outage_ms" > 2_000.0;
     overlapping_restarts_fail_no_request: OverlappingRestarts, "eviction_count" > 0.0;
     restart_of_all_nodes_sends_little: FullRestart, "kb_sent_by_managers_per_server" > 1.0;
+    saturated_server_fails_no_other_request: HotServer, "hot_server_loop_percent" > 90.0;
     larger_fleet_survives_a_server_failure: Fleet1000, "primary_outage_ms" > 25.0;
 }
 

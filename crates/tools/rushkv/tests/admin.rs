@@ -226,3 +226,21 @@ fn status_is_available_while_the_first_listed_servers_reach_only_a_leaderless_ma
     // The repeated address stands for a zone of five servers.
     wait_until(TIMEOUT, || run_status(&[&["server-0"; 5][..], &["server-1"]].concat())).unwrap();
 }
+
+#[test]
+fn init_repeats_a_request_whose_reply_is_late() {
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    listener.set_nonblocking(true).unwrap();
+    let address = listener.local_addr().unwrap().to_string();
+    let mut command = std::process::Command::new(env!("CARGO_BIN_EXE_rushkv"));
+    let mut child = command.args(["admin", "--address", &address, "init", "--timeout=120"]).spawn().unwrap();
+    let mut connections = Vec::new();
+    let result = wait_until(TIMEOUT, || {
+        connections.extend(listener.accept());
+        ensure!(connections.len() >= 2, "admin init has opened {} connections", connections.len());
+        Ok(())
+    });
+    child.kill().unwrap();
+    child.wait().unwrap();
+    result.unwrap();
+}
