@@ -49,6 +49,6 @@ class SlowDiskTest(unittest.TestCase):
         wait_until(try_fill_write_window, "write backpressure")
         readers, start = [self.open_connection(primary.address) for _ in range(4)], time.monotonic()
         for reader in readers:
-            reader.send_commands([("ZCOUNT", "{collection-0}ones", 0, 2)])
+            reader.send_commands([("ZINTERCARD", 1, "{collection-0}ones")])
         self.assertEqual([reader.read_reply() for reader in readers], [LARGE_MEMBER_COUNT] * len(readers))
         self.assertLess(time.monotonic() - start, 2, "the reads waited for the writes' hold timeout of 4 s")

@@ -145,6 +145,16 @@ impl<'a> Collection<'a> {
         failure.map_or(Ok(()), Err)
     }
 
+    /// Returns the number of elements in `range`, if that needs no scan.
+    #[inline]
+    pub(crate) fn count_elements(&self, range: std::ops::Range<&[u8]>) -> Option<u64> {
+        if self.member_count == 0 || range.is_empty() {
+            Some(0)
+        } else {
+            self.view.count_elements(self.key, range)
+        }
+    }
+
     /// Visits all members in hash order. Fails if their number is not that in the header.
     #[inline]
     pub(crate) fn visit_members(&self, mut visit: impl FnMut(Member<'a>) -> Result) -> Result {

@@ -204,6 +204,10 @@ impl View for Overlay<'_> {
         Ok(())
     }
 
+    fn count_elements(&self, key: Key<'_>, range: Range<&[u8]>) -> Option<u64> {
+        self.get_object(key).is_none().then(|| self.base.count_elements(key, range))?
+    }
+
     fn get_deletion_version(&self, key: Key<'_>) -> Version {
         self.base.get_deletion_version(key)
     }

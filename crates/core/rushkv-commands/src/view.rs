@@ -3,6 +3,7 @@
 //! Each key has a [`Header`]. A collection also has *elements*: an ordered map from bytes to bytes, whose
 //! contents are opaque to the view. A key that is absent, or that holds a string, has no elements.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
@@ -155,6 +156,12 @@ pub trait View {
         scan: ElementScan<'_>,
         visit: ElementVisitor<'_, 'a>,
     ) -> Result<(), Miss>;
+
+    /// Returns the number of elements in `range` if the view can tell that faster than by a scan. It is called only if the
+    /// header of `key` is that of a collection.
+    fn count_elements(&self, _key: Key<'_>, _range: Range<&[u8]>) -> Option<u64> {
+        None
+    }
 
     /// Returns an upper bound of the version at which the absent `key` was last deleted. It detects that a
     /// watched key was created and deleted again. A loose bound only aborts transactions needlessly.

@@ -184,6 +184,13 @@ impl Chunk {
         Entry { key, point, is_gap_known: slot.is_gap_known(), version: slot.get_version() }
     }
 
+    /// Returns the number of elements, unless a key from the lower bound to that of the next chunk is unknown.
+    pub fn count_known_elements(&self) -> Option<u64> {
+        let is_known =
+            self.slots.iter().all(|slot| slot.is_gap_known() && slot.state & (POINT_KNOWN | PRESENT) != 0);
+        is_known.then(|| self.slots.iter().filter(|slot| slot.state & PRESENT != 0).count() as u64)
+    }
+
     /// Iterates over the keys and values of the present elements, in order.
     pub fn iter_elements(&self) -> impl Iterator<Item = (&[u8], &[u8])> {
         (0..self.slots.len()).filter_map(|index| match self.get_entry(index) {

@@ -4,6 +4,7 @@
 //! segment, stored inline. A large one adds a [`SegmentList`], so every operation is O(log n) and the cold
 //! parts of a collection can be evicted while its hot parts stay.
 
+use std::cell::Cell;
 use std::ops::Bound::{self, Excluded, Included, Unbounded};
 
 use rushkv_types::Version;
@@ -16,6 +17,9 @@ use crate::segments::{Bounded, Segment, SegmentList};
 /// A chunk of at least two entries is split when its keys and values exceed this size.
 const MAX_CHUNK_BYTES: usize = 16 << 10;
 
+/// A count of this many elements protects its whole collection from one revolution of the eviction.
+const MIN_REFERENCING_COUNT: u64 = 4096;
+
 /// The segments after the first, by lower bound.
 #[derive(Debug, Default)]
 struct Tree {
@@ -23,6 +27,8 @@ struct Tree {
     byte_count: usize,
     /// The lower bound of the segment at which eviction continues.
     eviction_cursor: Box<[u8]>,
+    /// The reference bit of the segments that a long count has passed over.
+    is_counted: Cell<bool>,
 }
 
 /// A range of element keys and a direction.
@@ -129,6 +135,31 @@ impl Elements {
         }
     }
 
+    /// Returns the number of elements in `start..end`, which is not empty, and subtracts the cost from `remaining_work`.
+    /// Returns `None` if a key is unknown or that work does not suffice.
+    pub fn count_range(&self, start: &[u8], end: &[u8], remaining_work: &mut u64) -> Option<u64> {
+        let scan_count = |start, end, remaining_work: &mut u64| {
+            let mut count = 0;
+            let scan_end = self.scan_range(KeyRange { start, end: Some(end), is_reverse: false }, |_, _| {
+                count += 1;
+                true
+            });
+            *remaining_work = remaining_work.checked_sub(count)?;
+            (scan_end == ScanEnd::Exhausted).then_some(count)
+        };
+        // Only the first and the last segment are scanned.
+        let middle_end = self.find_segment(Excluded(end)).get_lower_bound();
+        let (Some(tree), true) = (&self.tree, start < middle_end) else {
+            return scan_count(start, end, remaining_work);
+        };
+        let middle_start = self.find_next_segment(start)?.get_lower_bound();
+        let outer_count =
+            scan_count(start, middle_start, remaining_work)? + scan_count(middle_end, end, remaining_work)?;
+        let middle_count = tree.segments.count_elements(start, middle_end, remaining_work)?;
+        tree.is_counted.update(|is_counted| is_counted || middle_count >= MIN_REFERENCING_COUNT);
+        Some(outer_count + middle_count)
+    }
+
     /// Iterates over the chunks that overlap `range`, in ascending order.
     pub fn iter_chunks<'a>(&'a self, range: KeyRange<'_>) -> impl Iterator<Item = &'a Chunk> {
         let first = self.find_segment(Included(range.start));
@@ -181,6 +212,9 @@ impl Elements {
         segment_count: usize,
         chunk_entries: usize,
     ) -> (u64, bool) {
+        if self.tree.as_ref().is_some_and(|tree| tree.eviction_cursor.is_empty() && tree.is_counted.take()) {
+            return (0, true);
+        }
         let mut cursor = self.tree.as_mut().map(|tree| std::mem::take(&mut tree.eviction_cursor));
         let mut evicted_count = 0;
         for _ in 0..segment_count {
@@ -306,7 +340,9 @@ impl Elements {
         while is_oversized(&self.find_segment(Included(key)).chunk, chunk_entries) {
             let upper = self.update_segment(key, |segment| {
                 let chunk = segment.chunk.split_off(segment.chunk.get_entry_count() / 2);
-                Segment { chunk, ticket: segment.ticket, is_referenced: segment.is_referenced.clone() }
+                let upper = Segment::new(chunk, segment.ticket);
+                upper.is_referenced.set(segment.is_referenced.get());
+                upper
             });
             self.insert_segment(upper);
         }

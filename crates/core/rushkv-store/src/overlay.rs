@@ -104,6 +104,22 @@ impl Overlay {
         end
     }
 
+    /// Returns by how much the pending writes change the number of elements in `range`, or `None` if they clear the
+    /// collection or `remaining_work` does not suffice. `is_committed` looks up an element without them.
+    pub fn compute_count_change(
+        &self,
+        range: Range<&[u8]>,
+        remaining_work: &mut u64,
+        is_committed: impl Fn(&[u8]) -> bool,
+    ) -> Option<i64> {
+        let changes = self.get_elements().range::<[u8], _>((Included(range.start), Excluded(range.end)));
+        let differences = changes.map(|(key, element)| {
+            *remaining_work = remaining_work.checked_sub(1)?;
+            Some(i64::from(element.value.is_some()) - i64::from(is_committed(key)))
+        });
+        self.clear_version.is_none().then(|| differences.sum::<Option<_>>())?
+    }
+
     /// Adds a change of the pending write at `version`. `mutations` may be the encoding of that write if the
     /// overlay was created for the changes that it starts with, and `change` is one of those.
     #[inline]

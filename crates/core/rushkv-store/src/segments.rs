@@ -2,6 +2,9 @@
 //!
 //! It is a two-level array. Each level keeps the first eight bytes of the lower bounds in a separate array, so a
 //! search of 20,000 segments reads a few cache lines and almost never follows a pointer.
+//!
+//! A count of a range remembers the counts of its segments and blocks until they change. So it reads the blocks of the range
+//! and the segments of two of them, and a write only resets two numbers.
 
 use std::cell::Cell;
 use std::ops::Bound;
@@ -12,6 +15,9 @@ use crate::chunk::Chunk;
 /// A block is halved when it has more segments than this.
 const MAX_BLOCK_SEGMENTS: usize = if cfg!(test) { 4 } else { 128 };
 
+/// The cost of counting the slots of a chunk, relative to that of one element of a scan.
+const WORK_UNITS_PER_COUNTED_CHUNK: u64 = 8;
+
 /// A chunk, and the state of its eviction.
 #[derive(Debug)]
 pub(crate) struct Segment {
@@ -19,11 +25,22 @@ pub(crate) struct Segment {
     /// See [`crate::pin::Pin::ticket`].
     pub ticket: Ticket,
     pub is_referenced: Cell<bool>,
+    /// See [`Chunk::count_known_elements`]. `None` also if it has not been computed.
+    element_count: Cell<Option<u16>>,
 }
 
 impl Segment {
     pub fn new(chunk: Chunk, ticket: Ticket) -> Self {
-        Self { chunk, ticket, is_referenced: Cell::new(false) }
+        Self { chunk, ticket, is_referenced: Cell::new(false), element_count: Cell::new(None) }
+    }
+
+    /// Subtracts its cost from `remaining_work`. Returns `None` if a key is unknown or that is used up.
+    fn count_elements(&self, remaining_work: &mut u64) -> Option<u64> {
+        if self.element_count.get().is_none() {
+            *remaining_work = remaining_work.checked_sub(WORK_UNITS_PER_COUNTED_CHUNK)?;
+            self.element_count.set(self.chunk.count_known_elements()?.try_into().ok());
+        }
+        self.element_count.get().map(u64::from)
     }
 }
 
@@ -50,11 +67,13 @@ impl Bounded for Level<Segment> {
 struct Level<T> {
     prefixes: Vec<u64>,
     items: Vec<T>,
+    /// For a block, the sum of the counts of its segments, if all have one.
+    element_count: Cell<Option<u64>>,
 }
 
 impl<T> Default for Level<T> {
     fn default() -> Self {
-        Self { prefixes: Vec::new(), items: Vec::new() }
+        Self { prefixes: Vec::new(), items: Vec::new(), element_count: Cell::new(None) }
     }
 }
 
@@ -88,11 +107,13 @@ impl<T: Bounded> Level<T> {
     }
 
     fn insert_item(&mut self, index: usize, item: T) {
+        self.element_count.set(None);
         self.prefixes.insert(index, compute_prefix(item.get_lower_bound()));
         self.items.insert(index, item);
     }
 
     fn remove_item(&mut self, index: usize) -> T {
+        self.element_count.set(None);
         self.prefixes.remove(index);
         let item = self.items.remove(index);
         if self.items.len() * 4 < self.items.capacity() {
@@ -133,7 +154,10 @@ impl SegmentList {
     #[inline]
     pub fn find_segment_mut(&mut self, key: &[u8]) -> Option<&mut Segment> {
         let (block_index, index) = self.locate_segment(Bound::Included(key))?;
-        Some(&mut self.blocks.items[block_index].items[index])
+        let block = &mut self.blocks.items[block_index];
+        block.element_count.set(None);
+        block.items[index].element_count.set(None);
+        Some(&mut block.items[index])
     }
 
     /// Returns the first segment whose lower bound is above `key`.
@@ -143,6 +167,37 @@ impl SegmentList {
             .map_or((0, 0), |(block_index, index)| (block_index, index + 1));
         let blocks = &self.blocks.items;
         blocks.get(block_index)?.items.get(index).or_else(|| blocks.get(block_index + 1)?.items.first())
+    }
+
+    /// Returns the number of elements in the segments whose lower bounds are above `start` and below `end`. See
+    /// [`Segment::count_elements`] for the rest.
+    pub fn count_elements(&self, start: &[u8], end: &[u8], remaining_work: &mut u64) -> Option<u64> {
+        let Some((last_block_index, last_index)) = self.locate_segment(Bound::Excluded(end)) else {
+            return Some(0);
+        };
+        let (first_block_index, first_index) = self
+            .locate_segment(Bound::Included(start))
+            .map_or((0, 0), |(block_index, index)| (block_index, index + 1));
+        let mut total_count = 0;
+        for block_index in first_block_index..=last_block_index {
+            let block = &self.blocks.items[block_index];
+            let start_index = if block_index == first_block_index { first_index } else { 0 };
+            let end_index = if block_index == last_block_index { last_index + 1 } else { block.items.len() };
+            let is_whole = (start_index, end_index) == (0, block.items.len());
+            *remaining_work = remaining_work.checked_sub(1)?;
+            let count = match block.element_count.get().filter(|_| is_whole) {
+                Some(count) => count,
+                None => block.items[start_index..end_index]
+                    .iter()
+                    .map(|segment| segment.count_elements(remaining_work))
+                    .sum::<Option<_>>()?,
+            };
+            if is_whole {
+                block.element_count.set(Some(count));
+            }
+            total_count += count;
+        }
+        Some(total_count)
     }
 
     /// Adds a segment whose lower bound is new.
@@ -162,8 +217,11 @@ impl SegmentList {
         self.blocks.prefixes[block_index] = block.prefixes[0];
         if block.items.len() > MAX_BLOCK_SEGMENTS {
             let half = block.items.len() / 2;
-            let upper =
-                Level { prefixes: block.prefixes.split_off(half), items: block.items.split_off(half) };
+            let upper = Level {
+                prefixes: block.prefixes.split_off(half),
+                items: block.items.split_off(half),
+                ..Level::default()
+            };
             block.prefixes.shrink_to(MAX_BLOCK_SEGMENTS);
             block.items.shrink_to(MAX_BLOCK_SEGMENTS);
             self.blocks.insert_item(block_index + 1, upper);

@@ -1,6 +1,7 @@
 //! The [`View`] of a cache for one attempt of one request.
 
 use std::cell::{Cell, RefCell};
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
@@ -286,6 +287,25 @@ impl View for CacheView<'_> {
         let required_count = (scan.limit as usize - visit_count).clamp(1, limit);
         let page = PageRequest { start, end, is_reverse: scan.is_reverse, limit, required_count };
         Err(self.record_miss(key, Some(page)))
+    }
+
+    fn count_elements(&self, key: Key<'_>, range: Range<&[u8]>) -> Option<u64> {
+        // A count that fails leaves half of the work to the scan that replaces it.
+        let (object, allowed_work) = (self.find_object(key)?, self.remaining_work.get() / 2);
+        let mut remaining_work = allowed_work;
+        let count = object.elements.as_ref()?.count_range(range.start, range.end, &mut remaining_work);
+        let count = match object.overlay.as_ref().filter(|_| self.sees_pending) {
+            Some(overlay) => count.and_then(|count| {
+                let is_committed = |element: &[u8]| matches!(object.get_element(element), Point::Present(_));
+                count.checked_add_signed(overlay.compute_count_change(
+                    range,
+                    &mut remaining_work,
+                    is_committed,
+                )?)
+            }),
+            None => count,
+        };
+        self.charge_work(allowed_work - remaining_work).ok().and(count)
     }
 
     fn get_deletion_version(&self, key: Key<'_>) -> Version {

@@ -98,16 +98,7 @@ pub(crate) fn execute_zrangestore(context: &mut Context<'_>, arguments: &[&[u8]]
 fn count_range(context: &mut Context<'_>, arguments: &[&[u8]], range_type: RangeType) -> Result {
     let selection = Selection::from_bounds(Bounds::parse_arguments(range_type, arguments[2], arguments[3])?);
     let set = context.open_collection(arguments[1], SortedSet)?;
-    let predicted_count = selection.predict_count(set.member_count);
-    let mut scanned_count = 0;
-    if predicted_count.is_none() {
-        // Descending, because the highest scores are the most likely to be in memory.
-        Selection { is_reverse: true, ..selection }.visit_members(&set, |_| {
-            scanned_count += 1;
-            Ok(())
-        })?;
-    }
-    context.reply.write_unsigned(predicted_count.unwrap_or(scanned_count));
+    context.reply.write_unsigned(selection.count_members(&set)?);
     Ok(())
 }
 

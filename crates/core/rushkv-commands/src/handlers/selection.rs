@@ -111,11 +111,24 @@ impl<'a> Selection<'a> {
         set: &Collection<'c>,
         visit: impl FnMut(ScoredMember<'c>) -> Result,
     ) -> Result {
-        let (start, end) = match self.bounds {
-            Bounds::Rank(first, last) => {
-                let (offset, count) = resolve_ranks(first, last, set.member_count);
-                return visit_ranks(set, self.is_reverse, offset, count, visit);
-            }
+        if let Bounds::Rank(first, last) = self.bounds {
+            let (offset, count) = resolve_ranks(first, last, set.member_count);
+            return visit_ranks(set, self.is_reverse, offset, count, visit);
+        }
+        let (start, end) = self.encode_bounds(set)?;
+        scan_page(
+            set,
+            ElementScan { start: &start, end: &end, is_reverse: self.is_reverse, limit: self.limit },
+            self.offset,
+            visit,
+        )
+    }
+
+    /// Returns the range of the score elements within the bounds, which are not ranks.
+    #[inline]
+    fn encode_bounds(&self, set: &Collection<'_>) -> Result<(ElementName, ElementName)> {
+        Ok(match self.bounds {
+            Bounds::Rank(..) => unreachable!("ranks have no fixed elements"),
             Bounds::Score(start, end) => (encode_score_element(start, &[]), encode_score_element(end, &[])),
             Bounds::Name(start, end) => {
                 // A range of names is defined only if all scores are equal, so any member has the right one.
@@ -126,13 +139,26 @@ impl<'a> Selection<'a> {
                 })?;
                 (start.encode_element(encoded_score), end.encode_element(encoded_score))
             }
-        };
-        scan_page(
-            set,
-            ElementScan { start: &start, end: &end, is_reverse: self.is_reverse, limit: self.limit },
-            self.offset,
-            visit,
-        )
+        })
+    }
+
+    /// Returns the number of members within the bounds.
+    pub(super) fn count_members(&self, set: &Collection<'_>) -> Result<u64> {
+        if let Some(count) = self.predict_count(set.member_count) {
+            return Ok(count);
+        }
+        let (start, end) = self.encode_bounds(set)?;
+        if let Some(count) = set.count_elements(&start..&end) {
+            return Ok(count);
+        }
+        // Descending, because the highest scores are the most likely to be in memory. The limit lets the scan reach the start
+        // of the range, so that the view then knows all of it.
+        let (limit, mut count) = (set.member_count + 1, 0);
+        set.scan_elements(ElementScan { start: &start, end: &end, is_reverse: true, limit }, |_, _| {
+            count += 1;
+            Ok(())
+        })?;
+        Ok(count)
     }
 
     pub(super) fn read_members<'c>(&self, set: &Collection<'c>) -> Result<Vec<ScoredMember<'c>>> {
@@ -196,10 +222,15 @@ fn scan_page<'c>(
     })
 }
 
-/// Returns the ascending rank of an existing member. It counts the members above and below with a growing
-/// limit, so that the cost is proportional to the distance from the nearer end.
+/// Returns the ascending rank of an existing member. Unless one side of it is cached, it counts the members above and below
+/// with a growing limit, so that the cost is proportional to the distance from the nearer end.
 pub(super) fn compute_rank(set: &Collection<'_>, (member, score): ScoredMember<'_>) -> Result<u64> {
     let element = encode_score_element(encode_score(score), member);
+    if let Some(upper_count) = set.count_elements(&element..SCORES_END) {
+        return Ok(set.member_count - upper_count);
+    } else if let Some(lower_count) = set.count_elements(SCORES_START..&element) {
+        return Ok(lower_count);
+    }
     let count_members = |start, end, is_reverse, limit| {
         let mut count = 0;
         set.scan_scores(ElementScan { start, end, is_reverse, limit }, |_| {

@@ -49,16 +49,6 @@ fn work_near_the_ends_does_not_depend_on_size() {
     assert_eq!(measure_costs(200), measure_costs(20_000));
 }
 
-/// Valkey needs O(log n) steps. Here, a transaction with n such counts takes quadratic time, and can reach the hold timeout.
-#[test]
-#[should_panic(expected = "ZCOUNT read 20000 elements")]
-fn known_issue_zcount_reads_every_member_of_its_range() {
-    let mut partition = create_collections(20_000);
-    assert_eq!(partition.run_line("ZCOUNT z 0 +inf"), ":20000");
-    let read_count = partition.read_count.get();
-    assert!(read_count < 2000, "ZCOUNT read {read_count} elements");
-}
-
 #[test]
 fn ranks_are_exact_far_from_the_ends() {
     let mut partition = create_collections(3000);

@@ -28,7 +28,7 @@ fn statistics_count_the_keys_of_a_partition_that_a_job_holds() {
     };
     add_members(&mut harness, "ZADD inbox", 20_000);
     let (_, version) = harness.submit_command("SET session 1 EX 100");
-    attempt_command(&mut harness, "ZCOUNT inbox 1 +inf", None);
+    attempt_command(&mut harness, "ZINTERCARD 1 inbox", None);
     assert_eq!(get_key_counts(&harness), (1, 0));
     harness.commit_version(version);
     assert_eq!(get_key_counts(&harness), (2, 1), "the commit is deferred");
@@ -147,7 +147,7 @@ fn batch_in_a_job_avoids_the_read_lane_and_ends_after_its_first_long_step() {
     let mut harness = open_harness(1 << 30);
     add_members(&mut harness, "ZADD inbox", 20_000);
     let short_arguments = ["ZCARD", "inbox"].map(str::as_bytes);
-    let long_arguments = ["ZCOUNT", "inbox", "1", "+inf"].map(str::as_bytes);
+    let long_arguments = ["ZINTERCARD", "1", "inbox"].map(str::as_bytes);
     let commands = [&short_arguments[..], &long_arguments, &long_arguments, &short_arguments]
         .map(|arguments| resolve_command(arguments).unwrap());
     let body = RequestBody::Batch(&commands, Batch { max_reply_bytes: 1_000, predecessor: None });
@@ -160,7 +160,7 @@ fn batch_in_a_job_avoids_the_read_lane_and_ends_after_its_first_long_step() {
     harness.run_turn();
     assert_eq!(harness.host.last_lane, Some(JobLane::Script));
     harness.store.execute_request(harness.build_call(Some(ticket)), &request, &mut reply);
-    assert_eq!(reply, b"*2\r\n:20000\r\n:19999\r\n");
+    assert_eq!(reply, b"*2\r\n:20000\r\n:20000\r\n");
 }
 
 #[test]
@@ -178,7 +178,7 @@ fn long_read_needs_no_commit() {
 #[test]
 fn commit_invalidates_a_long_read_that_ignores_pending_writes() {
     let members: String = (1..=2_000).map(|index| format!(" m{index}")).collect();
-    let command = "ZCOUNT inbox 1 +inf";
+    let command = "ZINTERCARD 1 inbox";
     for is_job_finished in [false, true] {
         let mut harness = open_harness(1 << 30);
         add_members(&mut harness, "ZADD inbox", 30_000);
@@ -198,7 +198,7 @@ fn commit_invalidates_a_long_read_that_ignores_pending_writes() {
             }
             harness.run_turn();
         }
-        assert_eq!(reply, b":27999\r\n");
+        assert_eq!(reply, b":28000\r\n");
     }
 }
 
@@ -228,7 +228,7 @@ fn long_read_with_sees_pending_returns_the_pending_write() {
         let (mut ticket, mut reply) = (None, Vec::new());
         for _ in 0..5 {
             let call = Call { sees_pending: true, ..harness.build_call(ticket) };
-            let outcome = with_request("ZCOUNT inbox 1 +inf", |request| {
+            let outcome = with_request("ZINTERCARD 1 inbox", |request| {
                 harness.store.execute_request(call, request, &mut reply)
             });
             let Outcome::Waiting(new_ticket) = outcome else { break };
@@ -238,7 +238,7 @@ fn long_read_with_sees_pending_returns_the_pending_write() {
                 harness.run_turn();
             }
         }
-        assert_eq!(reply, format!(":{}\r\n", 29_999 - removed_count).as_bytes());
+        assert_eq!(reply, format!(":{}\r\n", 30_000 - removed_count).as_bytes());
     }
 }
 

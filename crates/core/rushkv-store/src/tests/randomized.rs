@@ -27,7 +27,7 @@ const TEMPLATES: &[(char, &str)] = &[
     ('h', "HMGET K M M M M M M M"), ('z', "ZADD K N M N M N M N M"), ('z', "ZADD K N M"), ('z', "ZREM K M"),
     ('z', "ZREVRANGE K 0 N"), ('z', "ZRANGE K N 1N WITHSCORES"), ('z', "ZRANGEBYSCORE K N 1N"),
     ('z', "ZREVRANGEBYSCORE K 1N N LIMIT 1 N"), ('z', "ZPOPMIN K"), ('z', "ZPOPMAX K 2"), ('z', "ZSCORE K M"),
-    ('z', "ZRANK K M"), ('z', "ZADD K N M N M N M N M"), ('e', "SADD K M M M"), ('e', "SINTER K K"), ('e', "SREM K M"),
+    ('z', "ZRANK K M"), ('z', "ZCOUNT K N N"), ('z', "ZADD K N M N M N M N M"), ('e', "SADD K M M M"), ('e', "SINTER K K"), ('e', "SREM K M"),
     ('l', "RPUSH K M M M M"), ('l', "LPUSH K M M V"), ('l', "LPOP K"), ('l', "RPOP K 2"), ('l', "LRANGE K N 1N"),
     ('l', "LMOVE K K LEFT RIGHT"), ('l', "LINSERT K AFTER M M"), ('l', "LREM K -2 M"), ('l', "LTRIM K N 1N"),
 ];

@@ -171,7 +171,7 @@ fn long_requests_and_large_commits_run_in_jobs() {
         })
     };
     assert!(run_inline(&mut harness, "ZCOUNT inbox 0 999"));
-    assert!(!run_inline(&mut harness, "ZCOUNT inbox 1 +inf"));
+    assert!(!run_inline(&mut harness, "ZINTERCARD 1 inbox"));
     assert!(!run_inline(&mut harness, "ZCARD inbox"), "the partition is closed");
     assert_eq!(harness.run_turn().len(), 2);
     restart_cold(&mut harness);
@@ -208,7 +208,7 @@ fn a_long_request_that_is_not_allowed_has_no_effect() {
     (0..20_000).for_each(|index| append_message(&mut harness, index));
     let (call, mut reply) = (Call { allows_long_request: false, ..harness.build_call(None) }, Vec::new());
     // The first needs a job. The second runs on the event loop, but has too many mutations for overlays.
-    for command in ["ZCOUNT inbox 1 +inf", "ZPOPMIN inbox 600"] {
+    for command in ["ZINTERCARD 1 inbox", "ZPOPMIN inbox 600"] {
         with_request(command, |request| {
             assert_eq!(harness.store.execute_request(call, request, &mut reply), Outcome::LongRequestRefused)
         });
@@ -460,5 +460,31 @@ fn tombstones_beyond_their_budget_become_range_deletions() {
         let engine = harness.engine.clone();
         engine.write_batch(batch).unwrap();
         assert_eq!(dump_replica(&engine).len(), 1, "only the state remains");
+    }
+}
+
+#[test]
+fn counts_and_ranks_of_cached_members_stay_on_the_event_loop() {
+    let mut harness = open_harness(1 << 30);
+    (0..100_000).for_each(|index| append_message(&mut harness, index));
+    harness.run_command("ZADD inbox 50000.5 middle");
+    restart_cold(&mut harness);
+    // The first loads the members, and the second counts their chunks in a job.
+    (0..2).for_each(|_| assert_eq!(harness.run_command("ZCOUNT inbox -1 +inf"), ":100001\r\n"));
+    harness.run_command("ZSCORE inbox middle");
+    harness.run_command("ZRANGE inbox 0 0");
+    harness.run_command("ZREVRANGE inbox 0 0");
+    harness.run_command("ZREMRANGEBYSCORE inbox 70000 70099");
+    harness.submit_command("ZADD inbox 60000.5 pending");
+    for (command, sees_pending, expected) in [
+        ("ZCOUNT inbox 1 +inf", false, 99_900),
+        ("ZCOUNT inbox 1 +inf", true, 99_901),
+        ("ZCOUNT inbox (20000 60000", false, 40_001),
+        ("ZREVRANK inbox middle", false, 49_899),
+        ("ZRANK inbox middle", true, 50_001),
+    ] {
+        let (call, mut reply) = (Call { sees_pending, ..harness.build_call(None) }, Vec::new());
+        with_request(command, |request| _ = harness.store.execute_request(call, request, &mut reply));
+        assert_eq!(String::from_utf8(reply).unwrap(), format!(":{expected}\r\n"), "{command}");
     }
 }
