@@ -241,6 +241,28 @@ async fn blocking_pop_outlasts_the_call_timeout_and_a_dropped_one_takes_no_item(
     assert!(matches!(result, Err(Error::InvalidRequest(_))));
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn blocked_stream_read_gets_the_entry_that_follows_its_start() {
+    let cluster = TestCluster::start(3);
+    let client = Client::new(ClientConfig::new(cluster.list_addresses()));
+    client.execute_command(&["XADD", "events", "1", "f", "old"]).await.unwrap();
+    let reader = client.clone();
+    let read = tokio::spawn(async move {
+        reader.execute_command(&["XREAD", "BLOCK", "0", "STREAMS", "events", "$"]).await
+    });
+    wait_until(TIMEOUT, || {
+        let is_blocked = |address: &String| {
+            PlainClient::connect(address).execute_command("INFO").contains("blocked_clients:1\r")
+        };
+        anyhow::ensure!(cluster.list_addresses().iter().any(is_blocked), "the read has not blocked");
+        Ok(())
+    })
+    .unwrap();
+    client.execute_command(&["XADD", "events", "2", "f", "new"]).await.unwrap();
+    let expected = client.execute_command(&["XREAD", "STREAMS", "events", "1"]).await.unwrap().reply;
+    assert!(expected != Reply::Null && read.await.unwrap().unwrap().reply == expected);
+}
+
 #[test]
 fn server_reports_the_progress_of_an_incomplete_call() {
     let settings = ClusterSettings { server_count: 3, partition_count: 1, ..ClusterSettings::default() };

@@ -20,7 +20,7 @@ const BAD_FORMAT: &str = "ERR Bad data format";
 const PAYLOAD_BYTES_PER_WORK_UNIT: usize = 2;
 /// The decoder counts 24 bytes for each string, which is more than its mutation needs. Every value of `DUMP` whose
 /// mutations fit in one request decodes to less than this.
-const MAX_DECODED_BYTES: usize = 128 << 20;
+pub(crate) const MAX_DECODED_BYTES: usize = 128 << 20;
 /// The lowest limit of an attempt to decode a payload.
 const MIN_DECODED_BYTES: usize = 256 << 10;
 /// The decoded value, the copy that is sorted, and the mutations.

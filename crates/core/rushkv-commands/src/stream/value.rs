@@ -6,14 +6,19 @@ use rushkv_types::WallTime;
 
 use super::layout::{PendingEntry, iter_entry_strings};
 use super::{ALL_IDS, Stream};
-use crate::context::{Context, MAX_REPLY_BYTES};
-use crate::error::{Failure, Result};
+use crate::context::Context;
+use crate::error::{CORRUPT_DATA, Failure, Result};
+use crate::handlers::dump::MAX_DECODED_BYTES;
 
 impl<'a> Stream<'a> {
     pub(crate) fn read_value(&self) -> Result<StreamValue<'a>> {
         let entries = self.read_entries(ALL_IDS, false, u64::MAX)?;
-        let byte_count = entries.iter().map(|(_, value)| value.len()).sum();
-        check_limit("reply", byte_count, MAX_REPLY_BYTES).map_err(Failure::Oversized)?;
+        // `RESTORE` counts each string in the same way, so it could not decode a larger stream.
+        let measure_entry = |value| {
+            iter_entry_strings(value).map(|string| string.len() + size_of::<Bytes<'_>>()).sum::<usize>()
+        };
+        let byte_count = entries.iter().map(|&(_, value)| measure_entry(value)).sum();
+        check_limit("decoded stream", byte_count, MAX_DECODED_BYTES).map_err(Failure::Oversized)?;
         let entries =
             entries.into_iter().map(|(id, value)| (id, iter_entry_strings(value).map(Bytes::from).collect()));
         let mut groups = Vec::new();
@@ -27,9 +32,7 @@ impl<'a> Stream<'a> {
                 .collect();
             for (id, entry) in group.read_pending_entries(self, ALL_IDS, false, u64::MAX)? {
                 let index = consumers.binary_search_by(|consumer| (*consumer.name).cmp(entry.consumer));
-                consumers[index.map_err(|_| crate::error::CORRUPT_DATA)?]
-                    .pending_entries
-                    .push((id, entry.delivery));
+                consumers[index.map_err(|_| CORRUPT_DATA)?].pending_entries.push((id, entry.delivery));
             }
             groups.push(StreamGroup { name: group.name.into(), position: group.state.position, consumers });
         }

@@ -20,3 +20,4 @@ mod script_functions;
 mod script_limits;
 mod script_slots;
 mod scripts;
+mod streams;

@@ -184,17 +184,19 @@ pub(crate) fn execute_xread(context: &mut Context<'_>, arguments: &[&[u8]]) -> R
             open_stream_read(context, key, id, context.options.blocking_mode == BlockingMode::Resumed)
         })
         .collect::<Result<Vec<_>>>()?;
-    let lookups = streams.iter().map(|read| {
-        read.as_ref()
-            .map_or(Ok(Vec::new()), |(stream, id)| stream.read_entries_after(*id, convert_count(count)))
-    });
-    let mut results = StreamResults::new(context);
-    for (key, entries) in keys.iter().zip(collect_lookups(lookups)?) {
-        if !entries.is_empty() {
-            results.write_key(context, key);
-            write_entries(context, &entries)?;
+    let (mut results, mut first_failure) = (StreamResults::new(context), None);
+    for (key, (stream, id)) in keys.iter().zip(streams).filter_map(|(key, read)| Some((key, read?))) {
+        match stream.read_entries_after(id, convert_count(count)) {
+            Ok(entries) if entries.is_empty() => {}
+            Ok(entries) => {
+                results.write_key(context, key);
+                write_entries(context, &entries)?;
+            }
+            // The misses of later streams share a round of loads with the first.
+            Err(failure) => _ = first_failure.get_or_insert(failure),
         }
     }
+    first_failure.map_or(Ok(()), Err)?;
     results.finish_reply(context)
 }
 
