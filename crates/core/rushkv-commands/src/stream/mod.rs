@@ -193,7 +193,9 @@ impl<'a> Stream<'a> {
         const MAX_LISTED_COUNT: u64 = 512;
 
         let kept_count = self.element_count - removed_count;
-        if removed_count <= MAX_LISTED_COUNT.max(kept_count * DELETIONS_PER_REWRITE) {
+        if removed_count == 0 {
+            return Ok(());
+        } else if removed_count <= MAX_LISTED_COUNT.max(kept_count * DELETIONS_PER_REWRITE) {
             let entries = self.read_entries(ALL_IDS, false, removed_count + 1)?;
             let (removed, kept) = entries.split_at_checked(removed_count as usize).ok_or(CORRUPT_DATA)?;
             return self.delete_entries(

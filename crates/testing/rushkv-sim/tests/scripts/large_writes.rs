@@ -237,9 +237,9 @@ fn long_read_passes_writes_that_wait_for_capacity() {
         let writes: Vec<_> = (0..11).map(|_| script.submit_command(&command)).collect();
         script.wait_for_probe("server_hold_queue_full");
         script.run_for(200);
-        let read = script.submit_command("ZINTERCARD 1 {s}:large LIMIT 150");
+        let read = script.submit_command("ZRANGEBYSCORE {s}:large 1 150");
         assert!(script.wait_for_probe("store_request_offloaded") < 50);
-        assert_eq!(script.wait_for_reply(read), "150");
+        assert_eq!(script.wait_for_reply(read).matches("member").count(), 150);
         assert_eq!(count_finished(script, &writes), 0);
     });
 }

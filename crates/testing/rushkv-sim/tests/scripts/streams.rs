@@ -31,10 +31,10 @@ fn entry_reaches_every_reader_and_one_consumer_of_each_group() {
             "XREAD BLOCK 0 STREAMS {s}:absent {s} $ $",
         ]
         .map(|command| block_reader(script, command));
-        script.execute_in_session(producer, "SET {s}:absent value");
-        script.execute_in_session(producer, "DEL {s}:absent");
         // The readers outlast several rechecks.
         script.run_for(3_000);
+        script.execute_in_session(producer, "SET {s}:absent value");
+        script.execute_in_session(producer, "DEL {s}:absent");
         for (id, value, sessions) in
             [("2-0", "a", &[first, other_group, reader][..]), ("3-0", "b", &[distant, second])]
         {
