@@ -172,7 +172,7 @@ impl<'a> Command<'a> {
         self.spec.members.get_indexes(arguments.len()).map(move |index| arguments[index])
     }
 
-    /// The only nesting of wrappers is `RKV.ONCE` around `RKV.IFVERSION`, which bounds the recursion.
+    /// The only nesting of wrappers is `RKV.ONCE` around `RKV.IFVERSION` or `RKV.RETURN`, which bounds the recursion.
     fn check_inner_command(&self) -> Result<(), CommandError> {
         let inner_arguments = &self.arguments[INNER_COMMAND_INDEX..];
         let command = match_command(inner_arguments)?;
@@ -182,7 +182,9 @@ impl<'a> Command<'a> {
                 inner.is_script && inner.is_write() == self.is_write()
             }
             KeyPositions::None => false,
-            KeyPositions::Wrapper => (self.spec.name, inner.name) == ("rkv.once", "rkv.ifversion"),
+            KeyPositions::Wrapper => {
+                matches!((self.spec.name, inner.name), ("rkv.once", "rkv.ifversion" | "rkv.return"))
+            }
             // The server would replace each `$`, so a retry would be a different command.
             _ => inner.is_executable() && command.list_unresolved_streams().is_empty(),
         };

@@ -7,7 +7,7 @@ mod full_disk;
 use rushkv_resp::limits::LimitError;
 use rushkv_resp::native::{Batch, Envelope};
 use rushkv_resp::{Protocol, ReplyWriter};
-use rushkv_types::{Random, Version, WallTime};
+use rushkv_types::{Epoch, Random, Version, WallTime};
 
 pub use self::batch::{is_transaction_delimiter, split_steps};
 pub use self::clear::{ClearAdmission, admit_clear};
@@ -96,6 +96,8 @@ impl<'a> RequestBody<'a> {
 pub struct RequestOptions<'a> {
     /// Must be [`BlockingMode::Disabled`] for a transaction.
     pub blocking_mode: BlockingMode,
+    /// The epoch of the log entry, for a blocking pop whose items the server itself may have to put back.
+    pub pop_epoch: Option<Epoch>,
     /// Without it, a script is refused.
     pub scripts: Option<ScriptAccess<'a>>,
     /// The buffer that holds all arguments, if a job can share it instead of copying them.

@@ -2,8 +2,8 @@
 
 use std::borrow::Cow;
 
-use rushkv_resp::{Reply, encode_request, parse_reply};
-use rushkv_types::{Slot, Version, compute_slot};
+use rushkv_resp::{Reply, encode_request, parse_reply, split_arguments};
+use rushkv_types::{Epoch, Slot, Version, compute_slot};
 
 use crate::command::Command;
 
@@ -25,6 +25,20 @@ pub struct ItemReturn {
     pub slot: Slot,
     /// A RESP array.
     pub command: Vec<u8>,
+}
+
+impl ItemReturn {
+    /// Returns a form of the command that can be repeated, for the pop of `epoch`. Unless that `is_committed`, the command
+    /// first checks whether it is.
+    pub fn encode_repeatable_command(&self, epoch: Epoch, is_committed: bool) -> Vec<u8> {
+        let (arguments, mut command) = (split_arguments(&self.command), Vec::new());
+        let pop_id = [arguments[2], b"@", epoch.to_string().as_bytes()].concat();
+        let request_id = [b"rkv.return:", &pop_id[..]].concat();
+        let version = if is_committed { arguments[2] } else { &pop_id };
+        let prefix = [b"RKV.ONCE", arguments[1], &request_id, arguments[0], arguments[1], version];
+        encode_request(&mut command, &[&prefix, &arguments[3..]].concat());
+        command
+    }
 }
 
 impl Command<'_> {

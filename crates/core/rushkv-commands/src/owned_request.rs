@@ -41,6 +41,7 @@ pub struct OwnedRequest {
     envelope: Option<Envelope>,
     protocol: Protocol,
     blocking_mode: BlockingMode,
+    pop_epoch: Option<rushkv_types::Epoch>,
     full_disk_error: Option<String>,
     has_lost_watch: bool,
     /// The scripts that the commands name, and the key prefixes that restrict them.
@@ -84,6 +85,7 @@ impl OwnedRequest {
             envelope: request.envelope,
             protocol: request.protocol,
             blocking_mode: request.options.blocking_mode,
+            pop_epoch: request.options.pop_epoch,
             full_disk_error: request.options.full_disk_error.map(str::to_owned),
             has_lost_watch: request.options.has_lost_watch,
             scripts: request
@@ -119,6 +121,7 @@ impl OwnedRequest {
             self.scripts.as_ref().map(|(engine, key_prefixes)| ScriptAccess { engine, key_prefixes });
         let options = RequestOptions {
             blocking_mode: self.blocking_mode,
+            pop_epoch: self.pop_epoch,
             scripts,
             buffer: None,
             full_disk_error: self.full_disk_error.as_deref(),

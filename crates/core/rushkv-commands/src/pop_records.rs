@@ -7,9 +7,12 @@
 //! | Record | Name | Value |
 //! |---|---|---|
 //! | partition | `p` | the version of the oldest pop that may return, 0 |
-//! | key | `q`, key | the same version, the latest deadline of the key or 0 |
+//! | key | `q`, key | the same version, the latest deadline of the key or 0, then epochs, each with the version of its last direct pop |
+//!
+//! The epochs tell a former primary whether its pop has committed: an entry commits only after the earlier ones of its epoch.
 
-use rushkv_types::{Version, WallTime};
+use rushkv_types::{Epoch, Version, WallTime};
+use smallvec::SmallVec;
 
 use crate::arguments::parse_count;
 use crate::command::resolve_command;
@@ -25,11 +28,15 @@ const RETENTION_MS: u64 = ONCE_RETENTION_MS;
 /// A busy queue extends its records once in this time.
 const EXTENSION_INTERVAL_MS: u64 = 60_000;
 
-#[derive(Clone, Copy, PartialEq)]
+/// A record has this many of the latest epochs in which its key had a direct pop.
+const MAX_EPOCH_COUNT: usize = 32;
+
+#[derive(Clone, PartialEq)]
 struct PopRecord {
     min_pop_version: Version,
     key_deadline: Option<WallTime>,
     retained_until: WallTime,
+    last_pops: SmallVec<[[u64; 2]; 2]>,
 }
 
 fn build_record_name(key: &[u8]) -> Vec<u8> {
@@ -40,28 +47,32 @@ impl PopRecord {
     /// A record that has expired is still valid, because it is maintained until the sweep deletes it.
     fn read_record(view: &dyn View, key: Key<'_>) -> std::result::Result<Option<Self>, Miss> {
         Ok(view.get_header(key)?.and_then(|header| {
-            let (&[version, deadline], []) = header.value.as_chunks() else { return None };
+            let (&[version, deadline, ref pops @ ..], []) = header.value.as_chunks() else { return None };
             Some(Self {
                 min_pop_version: Version(u64::from_le_bytes(version)),
                 key_deadline: Some(u64::from_le_bytes(deadline)).filter(|&deadline| deadline > 0),
                 retained_until: header.expires_at?,
+                last_pops: pops.as_chunks::<2>().0.iter().map(|pop| pop.map(u64::from_le_bytes)).collect(),
             })
         }))
     }
 
     fn put_record(self, key: Key<'_>, environment: &Environment, mutations: &mut MutationBuffer) {
-        let fields = [self.min_pop_version.0, self.key_deadline.unwrap_or(0)].map(u64::to_le_bytes);
+        let fields = [self.min_pop_version.0, self.key_deadline.unwrap_or(0)]
+            .into_iter()
+            .chain(self.last_pops.into_iter().flatten());
+        let value: SmallVec<[u8; 64]> = fields.flat_map(u64::to_le_bytes).collect();
         let header = Header {
             object_type: ObjectType::String,
             expires_at: Some(self.retained_until),
             version: environment.get_write_version(),
             member_count: 0,
-            value: fields.as_flattened(),
+            value: &value,
         };
         mutations.push_change(key, Change::PutHeader(header));
     }
 
-    fn is_key_expired(self, environment: &Environment) -> bool {
+    fn is_key_expired(&self, environment: &Environment) -> bool {
         self.key_deadline.is_some_and(|deadline| deadline <= environment.now)
     }
 
@@ -89,19 +100,30 @@ impl Context<'_> {
         let key_deadline = self.get_header(key)?.and_then(|header| header.expires_at);
         let (name, environment) = (build_record_name(key), self.environment);
         let min_retained_until = environment.get_ttl_origin().saturating_add(RETENTION_MS);
-        let records = [(PARTITION_RECORD_KEY, None), (Key::from_hidden(&name), key_deadline)]
-            .map(|(key, deadline)| (key, deadline, PopRecord::read_record(self.view, key)));
-        for (record_key, key_deadline, old_record) in records {
+        let records = [
+            (PARTITION_RECORD_KEY, None, None),
+            (Key::from_hidden(&name), key_deadline, self.options.pop_epoch),
+        ]
+        .map(|(key, deadline, epoch)| (key, deadline, epoch, PopRecord::read_record(self.view, key)));
+        let version = environment.get_write_version();
+        for (record_key, key_deadline, epoch, old_record) in records {
             let old_record = old_record?.filter(|record| !record.is_key_expired(&environment));
-            let record = PopRecord {
-                min_pop_version: old_record
-                    .map_or(environment.get_write_version(), |old| old.min_pop_version),
+            let new_record = PopRecord {
+                min_pop_version: version,
                 key_deadline,
-                retained_until: (old_record.map(|old| old.retained_until))
-                    .filter(|&time| time >= min_retained_until)
-                    .unwrap_or(min_retained_until.saturating_add(EXTENSION_INTERVAL_MS)),
+                retained_until: 0,
+                last_pops: SmallVec::new(),
             };
-            if old_record != Some(record) {
+            let mut record = PopRecord { key_deadline, ..old_record.clone().unwrap_or(new_record) };
+            if record.retained_until < min_retained_until {
+                record.retained_until = min_retained_until.saturating_add(EXTENSION_INTERVAL_MS);
+            }
+            if let Some(Epoch(epoch)) = epoch {
+                record.last_pops.retain(|pop| pop[0] != epoch);
+                record.last_pops.truncate(MAX_EPOCH_COUNT - 1);
+                record.last_pops.insert(0, [epoch, version.0]);
+            }
+            if old_record.as_ref() != Some(&record) {
                 record.put_record(record_key, &environment, self.mutations);
             }
         }
@@ -142,17 +164,27 @@ impl Context<'_> {
 }
 
 /// `RKV.RETURN key pop_version command...` runs the push that undoes a blocking pop, unless `key` has been deleted or has
-/// expired since. It then replies with 0. A key that the push creates gets its former deadline.
+/// expired since. It then replies with 0. A key that the push creates gets its former deadline. With `pop_version@epoch`, it
+/// also replies with 0 if that pop has not committed.
 pub(crate) fn execute_return(context: &mut Context<'_>, arguments: &[&[u8]]) -> Result {
     let (key, push) = (arguments[1], resolve_command(&arguments[3..])?);
-    let pop_version = Version(parse_count(arguments[2], 0, NOT_AN_INTEGER)?);
+    let mut numbers =
+        arguments[2].splitn(2, |&byte| byte == b'@').map(|text| parse_count(text, 0, NOT_AN_INTEGER));
+    let (pop_version, pop_epoch) =
+        (Version(numbers.next().expect("a split has a part")?), numbers.next().transpose()?);
     if !matches!(push.spec.name, "lpush" | "rpush" | "zadd") || push.arguments[1] != key {
         return fail_with(SYNTAX_ERROR);
     }
     let name = build_record_name(key);
-    let records =
+    let [partition_record, record] =
         [PARTITION_RECORD_KEY, Key::from_hidden(&name)].map(|key| PopRecord::read_record(context.view, key));
-    let (Some(partition_record), Some(record)) = (records[0]?, records[1]?) else {
+    let (partition_record, record) = (partition_record?, record?);
+    let mut last_pops = record.iter().flat_map(|record| &record.last_pops);
+    if pop_epoch.is_some_and(|epoch| !last_pops.any(|pop| pop[0] == epoch && pop[1] >= pop_version.0)) {
+        context.reply.write_integer(0);
+        return Ok(());
+    }
+    let (Some(partition_record), Some(record)) = (partition_record, record) else {
         return fail_with(format!("ERR the key has had no blocking pop in the last {RETENTION_MS} ms"));
     };
     if pop_version < partition_record.min_pop_version.max(record.min_pop_version)

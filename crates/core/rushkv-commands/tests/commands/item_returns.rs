@@ -74,3 +74,20 @@ fn flush_cancels_the_return_of_a_member() {
     partition.apply_mutations(&mutations);
     partition.check_script(&[("RKV.RETURN q 5 ZADD q NX 1 a", ":0"), ("EXISTS q", ":0")]);
 }
+
+#[test]
+fn return_with_an_epoch_needs_a_committed_pop_of_that_epoch() {
+    let mut partition = Partition::default();
+    partition.check_script(&[("RKV.RETURN q 2@7 LPUSH q a", ":0"), ("RPUSH q a b", ":2")]);
+    for epoch in [7, 9] {
+        partition.pop_epoch = Some(rushkv_types::Epoch(epoch));
+        partition.run_line("BLPOP q 0");
+    }
+    partition.check_script(&[
+        ("RKV.RETURN q 3@7 LPUSH q b", ":0"),
+        ("RKV.RETURN q 2@8 LPUSH q a", ":0"),
+        ("RKV.ONCE q id RKV.RETURN q 2@7 LPUSH q a", ":1"),
+        ("RKV.ONCE q id RKV.RETURN q 2@7 LPUSH q a", ":1"),
+        ("LRANGE q 0 -1", "*1 $1 a"),
+    ]);
+}

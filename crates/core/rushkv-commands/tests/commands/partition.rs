@@ -35,6 +35,7 @@ pub struct Partition {
     pub partition_time: WallTime,
     pub version: Version,
     pub seed: u64,
+    pub pop_epoch: Option<rushkv_types::Epoch>,
     pub protocol: Protocol,
     pub scripts: Rc<ScriptEngine>,
     pub key_prefixes: Vec<String>,
@@ -110,6 +111,7 @@ impl Partition {
         let (engine, key_prefixes) = (self.scripts.clone(), self.key_prefixes.clone());
         let mut request = Request::new(body, envelope, self.protocol);
         request.options.scripts = Some(ScriptAccess { engine: &engine, key_prefixes: &key_prefixes });
+        request.options.pop_epoch = self.pop_epoch;
         request.options.full_disk_error = self.full_disk_error;
         let environment = Environment {
             latest_wall_time: self.latest_wall_time,

@@ -320,7 +320,7 @@ impl Server {
         let is_received = match outcome {
             // This server could not put the items back, and the client may still read.
             WriteOutcome::Committed
-                if !self.is_map_primary(partition) && !self.can_reach_primary(partition) =>
+                if !self.is_map_primary(partition) && !self.can_return_items(partition) =>
             {
                 true
             }

@@ -402,6 +402,8 @@ impl Server {
             let request = rushkv_commands::Request {
                 options: RequestOptions {
                     blocking_mode,
+                    pop_epoch: (blocking_mode != BlockingMode::Disabled)
+                        .then(|| self.replicator.get_map().partitions[partition].epoch),
                     scripts,
                     buffer: original.buffer,
                     full_disk_error: full_disk_error.as_deref(),

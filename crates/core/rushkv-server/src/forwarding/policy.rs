@@ -142,7 +142,7 @@ impl Server {
         let is_forwarded = match origin.pipeline_position {
             Some(position) => self.should_forward(host, request, position),
             // No client would repeat the return of popped items.
-            None => matches!(origin.destination, Destination::Return(_)) && self.can_forward(host, request),
+            None => matches!(origin.destination, Destination::Return(_)) && self.can_return_items(partition),
         };
         if is_forwarded {
             return self.forward_in_order(host, request);
