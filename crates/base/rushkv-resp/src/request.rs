@@ -98,6 +98,11 @@ impl RequestParser {
         if self.skipped_bytes > 0 { 0 } else { self.offset.min(self.max_request_bytes) }
     }
 
+    /// Returns whether the parser holds no state of a request, so that another one may frame the next.
+    pub fn is_at_request_start(&self) -> bool {
+        (self.remaining_count, self.offset, self.skipped_bytes) == (None, 0, 0)
+    }
+
     /// Frames the request at the start of `input`, which holds the bytes not yet consumed.
     #[inline]
     pub fn parse_request<'a>(&mut self, input: &'a [u8]) -> Result<ParsedRequest<'a>, ProtocolError> {

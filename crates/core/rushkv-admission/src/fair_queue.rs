@@ -1,4 +1,4 @@
-//! Start-time fair queueing: users get equal shares of the processor time, and so do the connections of each user.
+//! Start-time fair queueing: users get equal shares of the service, and so do the connections of each user.
 //!
 //! A connection that has used less than its share is served next, however many others have a backlog. Among equal shares,
 //! the shorter input goes first.
@@ -6,11 +6,9 @@
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
-use rushkv_types::Duration;
-
 /// The number of requests that all queued connections together execute before each has had a round.
 const REQUESTS_PER_CYCLE: usize = 1024;
-const MIN_REQUESTS_PER_ROUND: usize = 8;
+const MIN_REQUESTS_PER_ROUND: usize = 12;
 const MAX_REQUESTS_PER_ROUND: usize = 128;
 
 /// The service that a connection has received, relative to its share. Each connection stores its own.
@@ -80,10 +78,10 @@ impl FairQueue {
         (REQUESTS_PER_CYCLE / self.entries.len().max(1)).clamp(MIN_REQUESTS_PER_ROUND, MAX_REQUESTS_PER_ROUND)
     }
 
-    /// Returns the end of the current round, which has taken `cost`.
-    pub fn finish_round(&self, user_index: usize, cost: Duration) -> VirtualTime {
+    /// Returns the end of the current round, which has had `cost`, in any unit.
+    pub fn finish_round(&self, user_index: usize, cost: u64) -> VirtualTime {
         let connection_count = 1 + self.connection_counts.get(user_index).copied().unwrap_or(0);
-        VirtualTime(self.current_time.0 + cost.as_nanos() * u128::from(connection_count))
+        VirtualTime(self.current_time.0 + u128::from(cost) * u128::from(connection_count))
     }
 }
 
@@ -92,18 +90,18 @@ mod tests {
     use super::*;
 
     #[test]
-    fn users_get_equal_time_and_an_idle_connection_is_served_at_once() {
-        let (mut queue, mut user_durations) = (FairQueue::default(), [Duration::ZERO; 2]);
+    fn users_get_equal_service_and_an_idle_connection_is_served_at_once() {
+        let (mut queue, mut user_costs) = (FairQueue::default(), [0_u64; 2]);
         (0..=50).for_each(|connection| {
             queue.push_connection(connection, usize::from(connection > 0), VirtualTime(0), 1)
         });
         for _ in 0..10_000 {
             let connection = queue.pop_connection().unwrap();
-            let (user_index, cost) = (usize::from(connection > 0), Duration::from_micros(10 + connection));
-            user_durations[user_index] += cost;
+            let (user_index, cost) = (usize::from(connection > 0), 10 + connection);
+            user_costs[user_index] += cost;
             queue.push_connection(connection, user_index, queue.finish_round(user_index, cost), 1);
         }
-        assert!(user_durations[0].abs_diff(user_durations[1]) < user_durations[0] / 20, "{user_durations:?}");
+        assert!(user_costs[0].abs_diff(user_costs[1]) < user_costs[0] / 20, "{user_costs:?}");
         queue.push_connection(99, 1, VirtualTime(0), 1);
         assert!((0..3).any(|_| queue.pop_connection() == Some(99)));
     }

@@ -141,15 +141,13 @@ impl InputQueue {
         let is_expired = |chunk: &Chunk| now - chunk.arrived_at >= MAX_QUEUE_DELAY;
         if self.detector.is_shedding(now) && is_expired(&first_chunk) {
             let get_start = |chunk: Option<&Chunk>| chunk.map_or(end_offset, |chunk| chunk.start_offset);
-            // A chunk whose execution has begun is finished, so that a short pipeline is rarely applied in part.
-            let is_begun =
-                executed_offset > first_chunk.start_offset && executed_offset >= backlog.refused_offsets.end;
-            let start = if is_begun { get_start(backlog.later_chunks.front()) } else { executed_offset };
+            // A chunk whose execution has begun gets further time, so that a short pipeline is rarely applied in part.
+            let is_begun = executed_offset > first_chunk.start_offset
+                && !backlog.refused_offsets.contains(&executed_offset);
+            let may_finish = is_begun && now - first_chunk.arrived_at < MAX_QUEUE_DELAY * 3 / 2;
+            let start = if may_finish { get_start(backlog.later_chunks.front()) } else { executed_offset };
             let end = get_start(backlog.later_chunks.iter().find(|chunk| !is_expired(chunk)));
-            if backlog.refused_offsets.start <= executed_offset {
-                backlog.refused_offsets.start = start;
-            }
-            backlog.refused_offsets.end = end;
+            backlog.refused_offsets = start..end;
             self.detector.record_refusal(now);
         }
         let Range { start, end } = backlog.refused_offsets;

@@ -23,7 +23,7 @@ pub use rate_limiter::RateLimiter;
 pub use service_rate::ServiceRate;
 
 /// The reply to a RESP command that has been shed. No library repeats it, so it causes no duplicate and no change of order.
-pub const OVERLOADED_ERROR: &str = "OVERLOADED the command waited too long; it was not applied";
+pub const OVERLOADED_REPLY: &[u8] = b"-OVERLOADED the command waited too long; it was not applied\r\n";
 
 #[cfg(test)]
 fn get_time(milliseconds: u64) -> rushkv_types::Instant {

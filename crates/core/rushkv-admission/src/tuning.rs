@@ -47,8 +47,8 @@ pub(crate) const RECOVERY_DELAY: Duration = Duration::from_millis(100);
 /// A proxy is congested if its calls wait this long for their servers.
 pub const MAX_CALL_QUEUE_DELAY: Duration = Duration::from_millis(15);
 /// The same for a task that waits for a thread which other connections need too.
-pub const MAX_THREAD_DELAY: Duration = Duration::from_millis(3);
-pub(crate) const MIN_CONCURRENCY: usize = 8;
+pub const MAX_THREAD_DELAY: Duration = Duration::from_millis(4);
+pub(crate) const MIN_CONCURRENCY: usize = 4;
 
 /// A server reports its load to a native client that has had a backlog there for this long, and then at this interval.
 pub const LOAD_REPORT_INTERVAL: Duration = Duration::from_millis(5);

@@ -266,12 +266,16 @@ impl Server {
             && duration.as_nanos() <= settings.max_turn_duration.as_nanos() * u128::from(factor)
     }
 
-    /// Retries woken requests until they have used half of the turn's budget. After an outage they can be seconds of
-    /// work, which must neither stop new input nor wait for it.
+    /// Retries woken requests until they have used 7/8 of the turn's budget. After an outage they can be seconds of
+    /// work, which must not stop new input. With a larger share, new input would park requests faster than they are retried.
     #[inline]
     pub(crate) fn resume_woken_share(&mut self, host: &mut dyn Host) {
         while self.waiting.has_woken()
-            && self.is_within_budget(self.turn.woken_count * 2, self.turn.woken_duration * 2, 0)
+            && self.is_within_budget(
+                (self.turn.woken_count * 8).div_ceil(7),
+                self.turn.woken_duration * 8 / 7,
+                0,
+            )
         {
             let start = self.now;
             self.resume_woken_request(host);

@@ -65,10 +65,13 @@ impl Admission {
     ) -> Allowance {
         self.input.record_input(input_bytes, now);
         let is_contended = THREAD_LOAD.with_borrow_mut(|load| load.activity.record_activity(id, now));
+        // A connection that sheds yields first, so that those that could still keep up do.
+        let factor = if self.input.is_shedding(now) { 2 } else { 1 };
         let max_step_count = self.limit.update_limit(step_count, now, || {
             let queue = client.map(Client::get_queue_state).unwrap_or_default();
             self.capacity = queue.capacity;
-            queue.delay > MAX_CALL_QUEUE_DELAY || (is_contended && measure_thread_delay() > MAX_THREAD_DELAY)
+            queue.delay * factor > MAX_CALL_QUEUE_DELAY
+                || (is_contended && measure_thread_delay() * factor > MAX_THREAD_DELAY)
         });
         let refused_offsets = THREAD_LOAD
             .with_borrow_mut(|load| self.input.find_refused_input(id, &mut load.surges, self.capacity, now));

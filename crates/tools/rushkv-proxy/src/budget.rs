@@ -149,6 +149,12 @@ impl MemoryAccount {
         self.budget.memory.get().get_spare_bytes(1, 8)
     }
 
+    /// Returns whether a connection may read ahead to observe the growth of its backlog. The replies of the calls of many busy
+    /// connections can reserve more than [`Self::get_read_ahead_bytes`] leaves.
+    pub fn permits_observation(&self) -> bool {
+        self.budget.memory.get().get_pressure() == Pressure::Low
+    }
+
     /// Returns how much input a woken pop may read to find its end. The pressure stays below high, which closes connections.
     pub fn get_drain_bytes(&self) -> usize {
         self.budget.memory.get().get_spare_bytes(15, 32)

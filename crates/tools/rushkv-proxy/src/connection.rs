@@ -225,7 +225,7 @@ impl<Stream: AsyncRead + AsyncWrite + Unpin> Connection<Stream> {
                 _ if self.socket.is_write_blocked => input_bytes < limits.blocked_input_bytes,
                 _ => {
                     input_bytes < self.admission.input.get_read_ahead_bytes(now)
-                        && self.account.get_read_ahead_bytes() > 0
+                        && self.account.permits_observation()
                 }
             };
             self.update_charge();

@@ -4,7 +4,7 @@ use std::mem::take;
 use std::rc::Rc;
 use std::task::{Context, Poll};
 
-use rushkv_admission::OVERLOADED_ERROR;
+use rushkv_admission::OVERLOADED_REPLY;
 use rushkv_client::{
     BatchId, BatchSender, CallError, Cause, Client, Flow, Pipeline, ReplyAllowance, Request,
 };
@@ -122,7 +122,7 @@ impl Requests {
         self.pipeline.push_step(slot, command.is_write(), frame, (Purpose::Reply, timing));
     }
 
-    /// Adds a command that gets [`OVERLOADED_ERROR`].
+    /// Adds a command that gets [`OVERLOADED_REPLY`].
     pub fn push_shed_command(&mut self) {
         match self.pipeline.get_last_token() {
             Some((Purpose::Shed(count @ ..MAX_SHED_RUN_LENGTH), _)) => *count += 1,
@@ -213,8 +213,7 @@ impl Requests {
                 }
                 (&mut Purpose::Shed(count), _) => {
                     self.metrics.count_shed_commands(count.into());
-                    output
-                        .adopt_reply(format!("-{OVERLOADED_ERROR}\r\n").into_bytes().repeat(count as usize));
+                    output.adopt_reply(OVERLOADED_REPLY.repeat(count as usize));
                 }
                 (Purpose::Part(plan), result) => {
                     self.part_results

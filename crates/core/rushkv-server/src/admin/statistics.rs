@@ -23,9 +23,7 @@ pub struct ServerCounters {
     pub redirects: u64,
     /// `TRYAGAIN` replies.
     pub refusals: u64,
-    /// `OVERLOADED` replies.
-    pub shed_commands: u64,
-    /// Those, and the calls that native clients have shed for this server.
+    /// `OVERLOADED` replies, and the calls that native clients have shed for this server.
     pub shed_requests: u64,
     /// `UNCERTAIN` replies to writes that the client cannot retry safely.
     pub uncertain_writes: u64,

@@ -2,4 +2,5 @@
 
 pub(crate) mod long_requests;
 pub(crate) mod scheduler;
+pub(crate) mod shedding;
 pub(crate) mod user_accounts;

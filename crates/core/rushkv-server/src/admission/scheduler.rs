@@ -3,30 +3,28 @@
 //! A connection executes in *rounds*. Without competition, its round starts when its input arrives. Otherwise it waits in a
 //! [`FairQueue`], or for the limits of its user. See [`rushkv_admission`] for the rules.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
 
 use rushkv_admission::tuning::{LOAD_REPORT_INTERVAL, STORAGE_BACKLOG_CALL_COUNT, THROTTLE_RESOLUTION};
 use rushkv_admission::{Capacity, Contention, FairQueue, InputQueue, ServiceRate, VirtualTime};
-use rushkv_commands::Command;
 use rushkv_resp::native;
 use rushkv_types::driver::{ConnectionId, Host};
 use rushkv_types::{Duration, FeatureVersion, Instant};
 
 use super::user_accounts::{UserAccounts, get_account_index};
-use crate::frontend::connection::{Connection, Identity};
+use crate::frontend::connection::Connection;
 use crate::{Server, User};
 
 /// The size of the replies of reads after which a round ends, if other connections wait.
 const REPLY_BYTES_PER_ROUND: usize = 64 << 10;
-/// The least cost of a request. Not every request reads the clock.
-const MIN_REQUEST_COST: Duration = Duration::from_nanos(500);
-
-/// Returns whether `command` may be refused under overload. The commands behind a `WATCH` or `MULTI` rely on its effect.
-#[inline]
-pub fn is_sheddable(command: Command<'_>) -> bool {
-    command.spec.is_executable() && !command.get_keys().is_empty()
-}
+/// The bytes of requests and replies that cost as much as one request. A measured time would include the preemptions of the process.
+const REQUEST_COST_BYTES: usize = 256;
+/// The factor for the cost of a connection that sheds, so that those that could still keep up do. It also multiplies the size of
+/// its rounds, whose replies then need fewer writes.
+const SHEDDING_FACTOR: usize = 3;
+/// A connection that waits for the event loop is read at this interval, so that each read returns many requests.
+const READ_INTERVAL: Duration = Duration::from_millis(8);
 
 /// What the backlog of a connection waits for, apart from its own limits.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -47,6 +45,9 @@ pub(crate) struct ConnectionSchedule {
     position: Position,
     finish_time: VirtualTime,
     load_reported_at: Instant,
+    /// Whether the connection has been read since its last flush, and the end of its pause after that.
+    was_read: bool,
+    next_read_at: Instant,
     /// The first and the last of the latest reads, if each has left input in the socket.
     full_read_times: Option<(Instant, Instant)>,
 }
@@ -54,7 +55,13 @@ pub(crate) struct ConnectionSchedule {
 impl ConnectionSchedule {
     #[inline]
     pub(crate) fn record_read(&mut self, is_full: bool, now: Instant) {
+        self.was_read = true;
         self.full_read_times = is_full.then(|| (self.full_read_times.map_or(now, |(first, _)| first), now));
+    }
+
+    #[inline]
+    fn get_factor(&self, now: Instant) -> usize {
+        if self.input.is_shedding(now) { SHEDDING_FACTOR } else { 1 }
     }
 
     /// Returns whether input has waited in the connection or in its socket for a whole [`LOAD_REPORT_INTERVAL`].
@@ -76,7 +83,9 @@ pub(crate) struct Round {
     pub refused_offsets: Range<usize>,
     /// The number of requests that have not been shed.
     pub request_count: usize,
-    started_at: Instant,
+    pub shed_bytes: usize,
+    /// The turn's reply bytes at the start.
+    start_reply_bytes: usize,
 }
 
 /// The scheduler's state of the whole server.
@@ -85,6 +94,8 @@ pub(crate) struct Scheduler {
     pub accounts: UserAccounts,
     /// The accounts that may have throttled connections.
     throttled_accounts: BTreeSet<usize>,
+    /// The connections whose next read is delayed, in the order of the times until which it is.
+    delayed_reads: VecDeque<(Instant, ConnectionId)>,
     surges: Contention,
     service_rate: ServiceRate,
     /// Whether the current round has executed a read of a key.
@@ -100,6 +111,7 @@ impl Scheduler {
             queue: FairQueue::default(),
             accounts: UserAccounts::new(users),
             throttled_accounts: BTreeSet::new(),
+            delayed_reads: VecDeque::new(),
             surges: Contention::default(),
             service_rate: ServiceRate::default(),
             has_read: false,
@@ -138,6 +150,33 @@ impl Scheduler {
                 input_bytes,
             );
         }
+    }
+
+    /// Returns whether the RESP connection `id` should not be read for now, because it waits for the event loop anyway.
+    #[inline]
+    pub(crate) fn delays_read(
+        &mut self,
+        id: ConnectionId,
+        schedule: &mut ConnectionSchedule,
+        now: Instant,
+    ) -> bool {
+        let is_waiting = schedule.position == Position::FairQueue
+            && schedule.input.get_backlog_duration(now) >= READ_INTERVAL;
+        if std::mem::take(&mut schedule.was_read)
+            && is_waiting
+            && schedule.full_read_times.is_none()
+            && now >= schedule.next_read_at
+        {
+            schedule.next_read_at = now + READ_INTERVAL;
+            self.delayed_reads.push_back((schedule.next_read_at, id));
+        }
+        is_waiting && now < schedule.next_read_at
+    }
+
+    /// Removes a connection whose next read is due at `now`. It needs a flush.
+    #[inline]
+    pub(crate) fn pop_due_read(&mut self, now: Instant) -> Option<ConnectionId> {
+        self.delayed_reads.pop_front_if(|(time, _)| *time <= now).map(|(_, id)| id)
     }
 
     /// Appends a load report to the output of a native `connection` that has a standing backlog.
@@ -188,7 +227,10 @@ impl Server {
         let (max_request_count, max_reply_bytes) =
             match scheduler.has_scheduled() || scheduler.has_throttled() {
                 _ if is_throttled => (0, 0),
-                true => (scheduler.queue.get_round_size(), self.turn.reply_bytes + REPLY_BYTES_PER_ROUND),
+                true => (
+                    scheduler.queue.get_round_size() * schedule.get_factor(self.now),
+                    self.turn.reply_bytes + REPLY_BYTES_PER_ROUND,
+                ),
                 false => (usize::MAX, usize::MAX),
             };
         scheduler.has_read = false;
@@ -210,7 +252,8 @@ impl Server {
             max_reply_bytes,
             refused_offsets,
             request_count: 0,
-            started_at: self.now,
+            shed_bytes: 0,
+            start_reply_bytes: self.turn.reply_bytes,
         })
     }
 
@@ -227,7 +270,11 @@ impl Server {
         let Some((connection, scheduler)) = self.clients.get_scheduled_connection(id) else { return };
         let schedule = &mut connection.schedule;
         if scheduler.has_scheduled() {
-            let cost = (self.now - round.started_at).max(MIN_REQUEST_COST * round.request_count as u32);
+            let transferred_bytes =
+                byte_count - round.shed_bytes + self.turn.reply_bytes - round.start_reply_bytes;
+            let cost = (schedule.get_factor(self.now)
+                * (round.request_count * REQUEST_COST_BYTES + transferred_bytes))
+                as u64;
             schedule.finish_time = scheduler.queue.finish_round(get_account_index(connection.identity), cost);
         }
         match backlog_bytes {
@@ -255,7 +302,7 @@ impl Server {
         }
         let is_storage_busy = self.store.is_write_throttled() || self.waiting.has_pending_load();
         let scheduler = &mut self.clients.scheduler;
-        scheduler.service_rate.record_total(self.counters.commands - self.counters.shed_commands, self.now);
+        scheduler.service_rate.record_total(self.counters.commands, self.now);
         scheduler.reports_load = self.replicator.get_feature_version() >= FeatureVersion::V1;
         scheduler.is_storage_busy = is_storage_busy;
     }
@@ -295,14 +342,6 @@ impl Server {
             .copied()
             .collect();
         ids.into_iter().for_each(|id| self.run_round(host, id, Position::Throttled));
-    }
-
-    /// Counts requests of `identity` that this server or its native client has shed.
-    pub(crate) fn record_shed_requests(&mut self, identity: Identity, count: u64) {
-        let account = self.clients.scheduler.accounts.get_account(identity);
-        account.shed_count += count;
-        self.counters.shed_requests += count;
-        self.replicator.record_shed_requests(&account.name, count);
     }
 
     /// Returns the time at which a throttled connection may continue.

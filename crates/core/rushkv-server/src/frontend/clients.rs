@@ -296,6 +296,9 @@ impl Clients {
         mut wake_output_waiters: impl FnMut(ConnectionId),
     ) {
         std::mem::take(&mut self.unflushed).into_iter().for_each(|id| _ = self.modify_connection(id));
+        while let Some(id) = self.scheduler.pop_due_read(now) {
+            self.modify_connection(id);
+        }
         let mut dirty = std::mem::take(&mut self.dirty);
         for id in dirty.drain(..) {
             if self.flush_connection(host, id, now) {
@@ -392,8 +395,11 @@ impl Clients {
         } else {
             PAUSE_INPUT_BYTES
         };
+        let is_read_delayed =
+            !connection.is_native && self.scheduler.delays_read(id, &mut connection.schedule, now);
         let should_pause = !connection.is_reset
-            && (connection.admission == Admission::Waiting
+            && (is_read_delayed
+                || connection.admission == Admission::Waiting
                 || (connection.has_backlog && input_bytes >= max_backlog_bytes));
         connection.is_input_end_hidden = should_pause && is_behind_blocking_command;
         if should_pause && !connection.is_stalled && !connection.is_native {

@@ -6,7 +6,6 @@
 use std::ops::ControlFlow::{self, Break, Continue};
 use std::sync::Arc;
 
-use rushkv_admission::OVERLOADED_ERROR;
 use rushkv_commands::{Command, SharedBuffer, is_transaction_delimiter, resolve_command};
 use rushkv_resp::native::{self, ClientFrame};
 use rushkv_resp::{ParsedRequest, Protocol, encode_request, split_arguments};
@@ -14,15 +13,13 @@ use rushkv_types::driver::{ConnectionId, Host};
 use rushkv_types::{Instant, PartitionId, Version};
 
 use crate::Server;
-use crate::admission::scheduler::{Round, is_sheddable};
+use crate::admission::scheduler::Round;
 use crate::executor::execution::Submission;
 use crate::executor::request::{Destination, Operation, Origin, visit_commands};
 use crate::frontend::connection::{Barrier, Connection, Identity};
 use crate::frontend::local::{CommandResult, needs_earlier_replies, needs_map};
 use crate::server::Phase;
 
-/// This many shed commands count as one request toward the budget of a turn.
-const SHED_COMMANDS_PER_CHARGE: u64 = 32;
 /// A parked request keeps an input buffer of this size instead of a copy. A smaller one would be mostly spare capacity.
 const MIN_SHARED_INPUT_BYTES: usize = 2 << 20;
 /// A native client gets a frame for each part of this size of an incomplete call, because its ping waits behind that call.
@@ -151,11 +148,17 @@ impl Server {
         let (mut offset, mut prefetched_offset) = (0, 0);
         let is_native = self.clients.get_connection(id).is_some_and(|connection| connection.is_native);
         while offset < input.len() {
-            let is_shed = round.refused_offsets.contains(&offset);
+            if round.refused_offsets.contains(&offset)
+                && let byte_count @ 1.. =
+                    self.shed_commands(host, id, &input[offset..], round.refused_offsets.end - offset)
+            {
+                (offset, round.shed_bytes) = (offset + byte_count, round.shed_bytes + byte_count);
+                continue;
+            }
             let has_share = round.request_count < round.max_request_count
                 && self.turn.reply_bytes < round.max_reply_bytes;
-            let has_budget = (is_shed || has_share) && self.has_turn_budget();
-            if offset >= prefetched_offset && has_budget && !is_shed {
+            let has_budget = has_share && self.has_turn_budget();
+            if offset >= prefetched_offset && has_budget {
                 prefetched_offset = offset + self.prefetch_requests(&input[offset..], is_native);
             }
             let (start, limits) = (self.now, self.clients.limits);
@@ -172,7 +175,7 @@ impl Server {
             let (age, buffered_at) = connection.input_ages.get_age_and_arrival(offset);
             (self.input_age, self.input_arrived_at) =
                 (age.max(now - arrived_at), buffered_at.min(arrived_at));
-            let caller = Caller::new(id, connection, is_shed);
+            let caller = Caller::new(id, connection);
             let step = match connection.is_native {
                 true => {
                     connection.pops.is_executing_input = true;
@@ -184,13 +187,8 @@ impl Server {
                     self.execute_parsed_request(host, caller, parsed)
                 }
             };
-            if !is_shed {
-                self.charge_turn(start);
-                round.request_count += 1;
-            } else if self.counters.commands.is_multiple_of(SHED_COMMANDS_PER_CHARGE) {
-                self.now = host.read_clock();
-                self.charge_turn(start);
-            }
+            self.charge_turn(start);
+            round.request_count += 1;
             if self.now < self.clients.scheduler.accounts.get_account(caller.identity).ready_at {
                 round.max_request_count = 0;
             }
@@ -217,9 +215,6 @@ impl Server {
                 let arguments = split_arguments(&frame);
                 let result = match resolve_command(&arguments) {
                     Ok(command) if self.raise_barrier(caller, command) => return Break(Stop::Blocked),
-                    Ok(command) if caller.is_shed && self.shed_command(host, caller, command) => {
-                        Err(OVERLOADED_ERROR.into())
-                    }
                     Ok(command) => {
                         let started_at = self.now;
                         let result = self.execute_command(host, caller, command, &frame);
@@ -246,18 +241,6 @@ impl Server {
             self.send_error(host, Origin::new_ordered(caller.id), error);
         }
         Continue(length)
-    }
-
-    /// Returns whether `command`, which has waited too long, is refused.
-    fn shed_command(&mut self, host: &mut dyn Host, caller: Caller, command: Command<'_>) -> bool {
-        if !is_sheddable(command) {
-            return false;
-        }
-        host.count_event("server_command_shed");
-        self.counters.shed_commands += 1;
-        self.clients.scheduler.accounts.get_account(caller.identity).record_shed_command(command);
-        self.record_shed_requests(caller.identity, 1);
-        true
     }
 
     #[inline]
@@ -468,15 +451,12 @@ pub(crate) struct Caller {
     /// Whether the connection is between MULTI and EXEC.
     pub is_queuing: bool,
     pub has_unanswered_requests: bool,
-    /// Whether the request has waited too long under overload.
-    pub is_shed: bool,
 }
 
 impl Caller {
     #[inline]
-    fn new(id: ConnectionId, connection: &Connection, is_shed: bool) -> Self {
+    fn new(id: ConnectionId, connection: &Connection) -> Self {
         Self {
-            is_shed,
             id,
             identity: connection.identity,
             protocol: connection.session.protocol,

@@ -31,6 +31,7 @@ mod manager_rebuild;
 mod map_distribution;
 mod membership;
 mod networks;
+mod overload;
 mod placement_groups;
 mod probes;
 mod reconciliation;

@@ -1,0 +1,68 @@
+//! Refuses the RESP commands that have waited too long under overload. That must cost far less than executing them.
+
+use rushkv_admission::OVERLOADED_REPLY;
+use rushkv_commands::{Command, resolve_command};
+use rushkv_resp::{ParsedRequest, RequestParser, split_arguments};
+use rushkv_types::driver::{ConnectionId, Host};
+
+use crate::Server;
+use crate::frontend::connection::Identity;
+
+/// This many shed commands count as one request toward the budget of a turn.
+const COMMANDS_PER_CHARGE: u64 = 64;
+
+/// Returns whether `command` may be refused under overload. The commands behind a `WATCH` or `MULTI` rely on its effect.
+#[inline]
+pub fn is_sheddable(command: Command<'_>) -> bool {
+    command.spec.is_executable() && !command.get_keys().is_empty()
+}
+
+impl Server {
+    /// Refuses the next commands of the connection `id`, which start in the first `max_bytes` of `input`, and returns their size. It
+    /// stops at anything that needs an ordinary attempt.
+    pub(crate) fn shed_commands(
+        &mut self,
+        host: &mut dyn Host,
+        id: ConnectionId,
+        input: &[u8],
+        max_bytes: usize,
+    ) -> usize {
+        let (limits, has_budget, start) = (self.clients.limits, self.has_turn_budget(), self.now);
+        let may_shed = self.clients.modify_connection(id).is_some_and(|connection| {
+            has_budget && connection.can_execute(limits) && connection.parser.is_at_request_start()
+        });
+        let Some((connection, scheduler)) = self.clients.get_scheduled_connection(id).filter(|_| may_shed)
+        else {
+            return 0;
+        };
+        let (identity, mut offset, mut count) = (connection.identity, 0, 0);
+        let account = scheduler.accounts.get_account(identity);
+        while offset < max_bytes
+            && count < COMMANDS_PER_CHARGE
+            && let Ok(ParsedRequest::Request { length, frame }) =
+                RequestParser::default().parse_request(&input[offset..])
+            && let arguments = split_arguments(&frame)
+            && let Some(command) = resolve_command(&arguments).ok().filter(|&command| is_sheddable(command))
+        {
+            account.record_shed_command(command);
+            connection.output.push_reply(OVERLOADED_REPLY);
+            (offset, count) = (offset + length, count + 1);
+        }
+        if count > 0 {
+            connection.session.record_refusal();
+            host.count_event("server_commands_shed");
+            self.record_shed_requests(identity, count);
+            self.now = host.read_clock();
+            self.charge_turn(start);
+        }
+        offset
+    }
+
+    /// Counts requests of `identity` that this server or its native client has shed.
+    pub(crate) fn record_shed_requests(&mut self, identity: Identity, count: u64) {
+        let account = self.clients.scheduler.accounts.get_account(identity);
+        account.shed_count += count;
+        self.counters.shed_requests += count;
+        self.replicator.record_shed_requests(&account.name, count);
+    }
+}
