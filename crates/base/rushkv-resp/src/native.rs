@@ -21,7 +21,7 @@
 //! | server | `Pong` | wall time, and the active feature version unless it is 0 |
 //! | server | `Members` | (address, zone) pairs, then (partition, epoch, member count, indexes of the pairs) entries |
 //! | server | `Decline` | tag, [`DeclineReason`] |
-//! | server | `Load` | a `Reply` with a reserved tag, which earlier clients ignore, and a RESP integer: 1 if the server is degraded |
+//! | server | `Load` | a `Reply` with a reserved tag, which earlier clients ignore, and a digit of flags as a RESP integer |
 //!
 //! A server may execute and answer the calls of one connection in any order, but a [`Batch`] can require its
 //! predecessor. A *route epoch* is the `primary_epoch` of a configuration, so it orders all claims about a primary.
@@ -271,6 +271,17 @@ impl<'a> Members<'a> {
     }
 }
 
+/// The body of [`ServerFrame::Load`].
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Load {
+    /// Whether the calls of the connection have a standing backlog, so that the client should send fewer at once.
+    pub has_backlog: bool,
+    /// Whether the server serves less than before, as opposed to having more to do.
+    pub is_degraded: bool,
+    /// Whether the user has a rate limit. A subscriber learns that before its routes.
+    pub is_rate_limited: bool,
+}
+
 /// A frame from a client.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ClientFrame<'a> {
@@ -323,11 +334,8 @@ pub enum ServerFrame<'a> {
         /// The cause.
         reason: DeclineReason,
     },
-    /// The calls of this connection have a standing backlog at the server, so the client should send fewer at once.
-    Load {
-        /// Whether the server serves less than before, as opposed to having more to do.
-        is_degraded: bool,
-    },
+    /// The state of this connection at the server.
+    Load(Load),
 }
 
 /// A violation of the frame format. The connection cannot continue after it.
@@ -422,7 +430,12 @@ pub fn parse_server_frame(input: &[u8]) -> Result<Option<(ServerFrame<'_>, usize
     let Some((mut reader, size)) = split_frame(input, MAX_SERVER_FRAME_BYTES)? else { return Ok(None) };
     let frame = match reader.read_u8()? {
         KIND_REPLY if reader.0.starts_with(&LOAD_TAG.to_le_bytes()) => {
-            ServerFrame::Load { is_degraded: reader.0.ends_with(b":1\r\n") }
+            let flags = reader.0.trim_ascii_end().last().copied().unwrap_or(0);
+            ServerFrame::Load(Load {
+                has_backlog: flags & 1 != 0,
+                is_degraded: flags & 2 != 0,
+                is_rate_limited: flags & 4 != 0,
+            })
         }
         KIND_REPLY => ServerFrame::Reply {
             tag: reader.read_u64()?,
@@ -616,8 +629,10 @@ pub fn write_reply(output: &mut Vec<u8>, tag: Tag, version: Version, reply: &[u8
 }
 
 /// Appends a `Load` frame.
-pub fn write_load(output: &mut Vec<u8>, is_degraded: bool) {
-    write_reply(output, LOAD_TAG, Version::NONE, if is_degraded { b":1\r\n" } else { b":0\r\n" });
+pub fn write_load(output: &mut Vec<u8>, load: Load) {
+    let flags =
+        u8::from(load.has_backlog) | u8::from(load.is_degraded) << 1 | u8::from(load.is_rate_limited) << 2;
+    write_reply(output, LOAD_TAG, Version::NONE, &[b':', b'0' + flags, b'\r', b'\n']);
 }
 
 /// Appends the start of a `Reply` frame. A RESP reply of `reply_length` bytes must follow it on the connection.

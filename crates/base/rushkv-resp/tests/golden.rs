@@ -32,7 +32,7 @@ fn server_frames_keep_their_encoding() {
             ServerFrame::Routes { partition_count, routes } => {
                 native::write_routes(&mut output, partition_count, routes)
             }
-            ServerFrame::Load { is_degraded } => native::write_load(&mut output, is_degraded),
+            ServerFrame::Load(load) => native::write_load(&mut output, load),
             ServerFrame::Pong(wall_time, version) => native::write_pong(&mut output, wall_time, version),
             ServerFrame::Members(partitions) => native::write_members(&mut output, partitions),
             ServerFrame::Decline { tag, reason } => native::write_decline(&mut output, tag, reason),

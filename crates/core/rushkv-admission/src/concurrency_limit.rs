@@ -5,7 +5,7 @@
 
 use rushkv_types::Instant;
 
-use crate::tuning::{CONCURRENCY_PERIOD, MIN_CONCURRENCY, RECOVERY_DELAY};
+use crate::tuning::{CONCURRENCY_PERIOD, MIN_CONCURRENCY, PACING_PERIOD, RECOVERY_DELAY};
 
 /// The limit of one connection. It starts without any.
 #[derive(Clone, Copy)]
@@ -45,6 +45,28 @@ impl ConcurrencyLimit {
             (self.updated_at, self.congested_at) = (now, if is_congested { now } else { self.congested_at });
         }
         self.max_request_count
+    }
+}
+
+/// The limit of a connection whose service rate may be very low. It starts at one request, because a single burst could be seconds
+/// of work, during which the other connections of its user would get no reply.
+#[derive(Clone, Copy, Default)]
+pub struct PacingWindow {
+    /// The start of the current period, and the total of finished requests then.
+    period_start: (Instant, u64),
+    previous_count: u64,
+}
+
+impl PacingWindow {
+    /// Returns the limit for a connection that has finished `total_count` requests.
+    pub fn update_limit(&mut self, total_count: u64, now: Instant) -> usize {
+        let (duration, count) = (now - self.period_start.0, total_count.saturating_sub(self.period_start.1));
+        if duration < PACING_PERIOD {
+            return 1 + self.previous_count.max(count) as usize;
+        }
+        self.previous_count = (u128::from(count) * PACING_PERIOD.as_nanos() / duration.as_nanos()) as u64;
+        self.period_start = (now, total_count);
+        1 + self.previous_count as usize
     }
 }
 

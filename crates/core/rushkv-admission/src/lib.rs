@@ -14,7 +14,7 @@ mod rate_limiter;
 mod service_rate;
 pub mod tuning;
 
-pub use concurrency_limit::ConcurrencyLimit;
+pub use concurrency_limit::{ConcurrencyLimit, PacingWindow};
 pub use contention::Contention;
 pub use fair_queue::{FairQueue, VirtualTime};
 pub use input_queue::InputQueue;

@@ -48,6 +48,8 @@ pub(crate) const RECOVERY_DELAY: Duration = Duration::from_millis(100);
 pub const MAX_CALL_QUEUE_DELAY: Duration = Duration::from_millis(15);
 /// The same for a task that waits for a thread which other connections need too.
 pub const MAX_THREAD_DELAY: Duration = Duration::from_millis(4);
+/// A connection of a user with a rate limit has as many requests in progress as have finished in this time, plus one.
+pub(crate) const PACING_PERIOD: Duration = Duration::from_millis(50);
 pub(crate) const MIN_CONCURRENCY: usize = 4;
 
 /// A server reports its load to a native client that has had a backlog there for this long, and then at this interval.

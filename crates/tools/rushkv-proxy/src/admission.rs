@@ -4,7 +4,7 @@ use std::cell::RefCell;
 use std::ops::Range;
 
 use rushkv_admission::tuning::{MAX_CALL_QUEUE_DELAY, MAX_THREAD_DELAY};
-use rushkv_admission::{Capacity, ConcurrencyLimit, Contention, InputQueue};
+use rushkv_admission::{Capacity, ConcurrencyLimit, Contention, InputQueue, PacingWindow};
 use rushkv_client::Client;
 use rushkv_runtime::read_clock;
 use rushkv_types::{Duration, Instant};
@@ -50,16 +50,17 @@ pub struct Allowance {
 pub struct Admission {
     pub input: InputQueue,
     limit: ConcurrencyLimit,
+    pacing: PacingWindow,
     capacity: Capacity,
 }
 
 impl Admission {
-    /// Starts a pass over `input_bytes` of the connection `id`, which has `step_count` unanswered commands.
+    /// Starts a pass over `input_bytes` of the connection `id`.
     pub fn begin_pass(
         &mut self,
         id: u64,
         client: Option<&Client>,
-        step_count: usize,
+        requests: &super::requests::Requests,
         input_bytes: usize,
         now: Instant,
     ) -> Allowance {
@@ -67,12 +68,16 @@ impl Admission {
         let is_contended = THREAD_LOAD.with_borrow_mut(|load| load.activity.record_activity(id, now));
         // A connection that sheds yields first, so that those that could still keep up do.
         let factor = if self.input.is_shedding(now) { 2 } else { 1 };
-        let max_step_count = self.limit.update_limit(step_count, now, || {
+        let max_step_count = self.limit.update_limit(requests.get_step_count(), now, || {
             let queue = client.map(Client::get_queue_state).unwrap_or_default();
             self.capacity = queue.capacity;
             queue.delay * factor > MAX_CALL_QUEUE_DELAY
                 || (is_contended && measure_thread_delay() * factor > MAX_THREAD_DELAY)
         });
+        let max_step_count = match client.is_some_and(Client::may_be_rate_limited) {
+            true => max_step_count.min(self.pacing.update_limit(requests.finished_count, now)),
+            false => max_step_count,
+        };
         let refused_offsets = THREAD_LOAD
             .with_borrow_mut(|load| self.input.find_refused_input(id, &mut load.surges, self.capacity, now));
         Allowance { max_step_count, refused_offsets }

@@ -363,7 +363,7 @@ impl<Stream: AsyncRead + AsyncWrite + Unpin> Connection<Stream> {
         let Allowance { max_step_count, refused_offsets } = self.admission.begin_pass(
             session.state.id,
             session.client.as_ref(),
-            session.requests.get_step_count(),
+            &session.requests,
             input.len(),
             now,
         );

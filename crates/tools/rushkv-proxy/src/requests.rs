@@ -47,6 +47,8 @@ pub struct Requests {
     /// Whether a write without `RKV.ONCE` has started since the connection last cleared this, and the same for a read.
     pub has_new_write: bool,
     pub has_new_read: bool,
+    /// The number of commands that the cluster has answered.
+    pub finished_count: u64,
     /// Whether the last command is an `RKV.ONCE`.
     is_last_repeatable: bool,
 }
@@ -64,6 +66,7 @@ impl Requests {
             failed_slots: FailedSlots::default(),
             has_new_write: false,
             has_new_read: false,
+            finished_count: 0,
             is_last_repeatable: false,
         }
     }
@@ -198,6 +201,7 @@ impl Requests {
     pub fn collect_replies(&mut self, output: &mut Output) {
         self.pipeline.drain_results(|(purpose, timing), result| {
             self.metrics.finish_request(*timing);
+            self.finished_count += u64::from(!matches!(purpose, Purpose::Shed(_)));
             let result = result.inspect_err(|error| self.metrics.count_failure(error));
             match &result {
                 Ok(reply) => self.failed_slots.record_reply(output.get_end_offset(), reply),

@@ -168,6 +168,11 @@ impl Client {
         self.driver.lock_core().get_queue_state(self.driver.read_clock())
     }
 
+    /// See [`crate::ClientCore::may_be_rate_limited`].
+    pub fn may_be_rate_limited(&self) -> bool {
+        self.driver.lock_core().may_be_rate_limited()
+    }
+
     /// See [`crate::ClientCore::record_progress`].
     pub fn record_progress(&self, flow_id: u64) {
         self.driver.lock_core().record_progress(self.driver.read_clock(), flow_id)

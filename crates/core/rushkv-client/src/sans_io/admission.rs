@@ -91,6 +91,18 @@ impl ServerLoad {
 }
 
 impl<Token> ClientCore<Token> {
+    pub(super) fn handle_load(&mut self, now: Instant, server: ServerIndex, load: rushkv_resp::native::Load) {
+        self.is_rate_limited = load.is_rate_limited;
+        if load.has_backlog {
+            self.links[server as usize].load.record_report(load.is_degraded, now);
+        }
+    }
+
+    /// Returns whether the user has a rate limit, or no server has said yet that it has none.
+    pub fn may_be_rate_limited(&self) -> bool {
+        self.is_rate_limited || (self.settings.credentials.is_some() && self.partitions.is_empty())
+    }
+
     /// Returns the longest queue of the last moments before `now`.
     pub fn get_queue_state(&self, now: Instant) -> QueueState {
         let (state, observed_at) = self.longest_queue;

@@ -216,6 +216,7 @@ pub struct ClientCore<Token> {
     longest_queue: (QueueState, Instant),
     /// The most unfinished calls since the last tick. That of a caller with a fixed concurrency is constant.
     peak_call_count: usize,
+    is_rate_limited: bool,
     server_indexes: BTreeMap<Address, ServerIndex>,
     /// The servers that count as route sources, oldest first.
     subscriptions: Vec<ServerIndex>,
@@ -259,6 +260,7 @@ impl<Token> ClientCore<Token> {
             links: Vec::new(),
             longest_queue: Default::default(),
             peak_call_count: 0,
+            is_rate_limited: false,
             server_indexes: BTreeMap::new(),
             subscriptions: Vec::new(),
             dirty_servers: Vec::new(),

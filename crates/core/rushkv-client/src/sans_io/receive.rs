@@ -137,9 +137,7 @@ impl<Token> ClientCore<Token> {
                         link.delay_spread_reads(now, now - link.last_progress_at);
                     }
                 }
-                ServerFrame::Load { is_degraded } => {
-                    self.links[server as usize].load.record_report(is_degraded, now)
-                }
+                ServerFrame::Load(load) => self.handle_load(now, server, load),
                 ServerFrame::Pong(wall_time, version) => {
                     self.feature_version = self.feature_version.max(version);
                     self.links[server as usize].window.record_pong();

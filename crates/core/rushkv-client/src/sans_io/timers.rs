@@ -88,6 +88,9 @@ impl<Token> ClientCore<Token> {
         let description = match call.phase {
             Phase::Sent(_) => format!("no reply from {}", self.get_server_address(call.server)),
             _ if call.is_fenced => "the outcome of an earlier write in its slot is unknown".to_owned(),
+            Phase::Queued if self.links[call.server as usize].state == LinkState::Ready => {
+                format!("it waited for the backlog of {}", self.get_server_address(call.server))
+            }
             _ => self.get_last_obstacle().to_owned(),
         };
         let is_early = call.reply_timeout.is_some();

@@ -33,8 +33,10 @@ pub struct Server {
     pub is_isolated: bool,
     /// It reads the calls for this partition, and never answers them.
     pub held_partition: Option<usize>,
-    /// It reads one frame per connection and millisecond, and reports any backlog.
+    /// It reads one frame per connection and millisecond.
     pub is_slow: bool,
+    /// It sends a `Load` frame whenever frames remain unread.
+    pub reports_load: bool,
     /// It executes the frames of one millisecond in reverse order.
     pub reverses_frames: bool,
     pub clock_offset_ms: i64,
@@ -263,8 +265,9 @@ impl Cluster {
             frames.push(frame);
             offset += size;
         }
-        if self.servers[server_index].is_slow && connection.is_native && offset < connection.input.len() {
-            native::write_load(&mut output, false);
+        if self.servers[server_index].reports_load && connection.is_native && offset < connection.input.len()
+        {
+            native::write_load(&mut output, native::Load { has_backlog: true, ..Default::default() });
         }
         if self.servers[server_index].reverses_frames {
             frames.reverse();

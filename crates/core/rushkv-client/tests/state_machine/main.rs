@@ -304,7 +304,7 @@ fn wrong_password_fails_calls_at_once() {
 #[test]
 fn calls_for_an_overloaded_server_are_shed_and_not_applied() {
     let mut cluster = Cluster::start_connected();
-    cluster.servers[1].is_slow = true;
+    (cluster.servers[1].is_slow, cluster.servers[1].reports_load) = (true, true);
     let first_call = cluster.results.len();
     for _ in 0..5_000 {
         (0..3).for_each(|_| _ = cluster.submit_call(1, true));
@@ -325,7 +325,7 @@ fn calls_for_an_overloaded_server_are_shed_and_not_applied() {
 #[test]
 fn burst_and_fixed_concurrency_at_a_saturated_server_are_not_shed() {
     let mut cluster = Cluster::start_connected();
-    cluster.servers[1].is_slow = true;
+    (cluster.servers[1].is_slow, cluster.servers[1].reports_load) = (true, true);
     let first_call = cluster.results.len();
     for time_ms in 0..6_000 {
         // The calls collect at the slow server.

@@ -8,7 +8,7 @@ use std::ops::Range;
 
 use rushkv_admission::tuning::{LOAD_REPORT_INTERVAL, STORAGE_BACKLOG_CALL_COUNT, THROTTLE_RESOLUTION};
 use rushkv_admission::{Capacity, Contention, FairQueue, InputQueue, ServiceRate, VirtualTime};
-use rushkv_resp::native;
+use rushkv_resp::native::{self, Load};
 use rushkv_types::driver::{ConnectionId, Host};
 use rushkv_types::{Duration, FeatureVersion, Instant};
 
@@ -192,7 +192,21 @@ impl Scheduler {
         {
             schedule.load_reported_at = now;
             let is_degraded = self.get_capacity(schedule) == Capacity::Degraded;
-            native::write_load(connection.output.get_unordered_buffer(), is_degraded);
+            let is_rate_limited = self.accounts.0[get_account_index(connection.identity)].is_rate_limited();
+            native::write_load(
+                connection.output.get_unordered_buffer(),
+                Load { has_backlog, is_degraded, is_rate_limited },
+            );
+        }
+    }
+
+    /// Tells the native client of `connection` if its user has a rate limit.
+    pub(crate) fn report_rate_limit(&mut self, connection: &mut Connection) {
+        if self.reports_load && self.accounts.get_account(connection.identity).is_rate_limited() {
+            native::write_load(
+                connection.output.get_unordered_buffer(),
+                Load { is_rate_limited: true, ..Load::default() },
+            );
         }
     }
 

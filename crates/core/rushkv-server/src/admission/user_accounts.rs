@@ -40,6 +40,10 @@ pub(crate) struct UserAccount {
 }
 
 impl UserAccount {
+    pub(crate) fn is_rate_limited(&self) -> bool {
+        self.limiters.is_some()
+    }
+
     #[inline]
     fn charge_limiters(&mut self, command_count: usize, byte_count: usize, now: Instant) {
         if let Some([commands, bytes]) = &mut self.limiters {

@@ -328,6 +328,9 @@ impl Server {
             }
             ClientFrame::Subscribe | ClientFrame::SubscribeMembers => {
                 self.clients.subscribers.insert(caller.id);
+                if let Some((connection, scheduler)) = self.clients.get_scheduled_connection(caller.id) {
+                    scheduler.report_rate_limit(connection);
+                }
                 let connection = self.clients.modify_connection(caller.id).expect("the caller is connected");
                 connection.receives_members = frame == ClientFrame::SubscribeMembers;
                 if let Ok(partition_count) = self.get_partition_count() {

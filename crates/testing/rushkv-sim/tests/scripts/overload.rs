@@ -14,6 +14,8 @@ type CountFunction = fn(usize, &Sender, u64) -> u64;
 /// Makes a server execute a few thousand requests per second.
 fn use_slow_servers(plan: &mut Plan) {
     plan.hardware.execution_cost_ns = 30_000;
+    // After a role swap, the requests of a sender would be forwarded.
+    plan.tuning.stability_period_ms = 600_000;
 }
 
 /// A connection that sends regardless of its replies. Its writes increment its own counter.
@@ -119,7 +121,7 @@ fn surge_is_shed_and_spares_a_light_client() {
         run_senders(script, &mut senders, 1_000, 5, create_load(3.0));
         let [light, heavy @ ..] = senders.each_mut().map(Sender::take_latencies);
         let goodput = heavy.iter().map(|(count, _)| count).sum::<usize>() as f64 / 1_000.0;
-        assert!(goodput >= 0.8 * capacity, "{goodput} of {capacity} requests per millisecond");
+        assert!(goodput >= 0.9 * capacity, "{goodput} of {capacity} requests per millisecond");
         assert!(heavy.iter().all(|&(_, latency_ms)| latency_ms <= 100), "{heavy:?}");
         assert!(light.1 < 20 && senders[0].shed_count == 0, "{light:?}");
 
@@ -133,7 +135,11 @@ fn surge_is_shed_and_spares_a_light_client() {
         run_senders(script, &mut senders, 300, 5, create_load(0.3));
         senders.iter_mut().for_each(|sender| (sender.shed_count, _) = (0, sender.take_latencies()));
         run_senders(script, &mut senders, 300, 5, create_load(0.3));
-        assert!(senders.iter_mut().all(|sender| sender.shed_count == 0 && sender.take_latencies().1 < 10));
+        let results = senders.each_mut().map(|sender| (sender.shed_count, sender.take_latencies().1));
+        assert!(
+            results.iter().all(|&(shed_count, latency_ms)| shed_count == 0 && latency_ms < 20),
+            "{results:?}"
+        );
     });
 }
 

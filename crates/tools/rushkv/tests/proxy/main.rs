@@ -19,6 +19,7 @@ mod shutdown;
 mod streams;
 mod support;
 mod topology;
+mod user_limits;
 
 use std::collections::BTreeSet;
 use std::io::{ErrorKind, Read, Write};
