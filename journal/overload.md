@@ -1,5 +1,7 @@
 # Shedding load
 
+[Admission by queue delay](admission.md) has replaced the client's rule that this entry describes.
+
 **Problem.** After 30 s at three times the peak, latency must be normal within 2 s. In the simulated fleet the read p99 was still
 5,848 times its baseline, and 0.2% of the requests had reached the 15 s timeout. Servers had backpressure and bounded memory, but
 that only moved the queue into the clients, which held up to 262,144 calls and sent every one of them in the end.

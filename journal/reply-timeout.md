@@ -57,7 +57,7 @@ The rule above left a write that waits behind a long request or under backpressu
 | Send single bytes to restart the library's timeout | Rejected. RESP2 has no filler, and the first byte of a reply already states its type |
 | **Count from the connection's last reply, whatever the cause of the wait** | Chosen. A bulk load keeps getting replies, so it has no limit |
 
-This deleted the measurement of stalls, `RKV.PARTITION N STALL` and the client's probes. The cost is that a single write of over 1.5 s, such as a long script, now fails until `--reply-timeout` is raised.
+This deleted the measurement of stalls, `RKV.PARTITION N STALL` and the client's probes. The cost is that a single write of over 1.5 s, such as a long script, now fails unless it uses `RKV.ONCE`, or `--reply-timeout` is raised.
 The probes had also revealed lost messages of a tunnel by accident, so the forwarding client now has a connection timeout of 350 ms.
 
 go-redis has one deadline for all replies of a pipeline. A pipeline that advances for over 5 s has the bytes of a bulk load, and even its refusal could take that long.
