@@ -107,8 +107,9 @@ impl ChangeLog {
         let (mut change, deletion_revision) = (MapChange::default(), map.get_deletion_revision());
         for record in &delta.stores {
             let (store, former) = (record.member.store, map.stores.get(&record.member.store));
+            // An equal record may have changed and changed back, and another map may be at a revision in between.
+            self.store_revisions.insert(store, delta.revision);
             if former != Some(record) {
-                self.store_revisions.insert(store, delta.revision);
                 change.has_store_changes = true;
                 change.has_roster_changes |=
                     former.is_none_or(|former| (&former.info, former.state) != (&record.info, record.state));
@@ -196,5 +197,30 @@ impl ChangeLog {
         while self.patches.len() > new_count && self.total_bytes - self.patches[0].0 > max_bytes {
             self.patches.pop_front();
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Member, StoreInfo, StoreRecord, StoreState};
+
+    #[test]
+    fn relayed_delta_has_a_record_that_has_changed_back() {
+        let build_delta = |base_revision, revision, state| {
+            let member = Member { store: StoreId(1), incarnation: 1 };
+            let stores = vec![StoreRecord { member, boot_id: 1, info: StoreInfo::default(), state }];
+            MapDelta { base_revision, revision, stores, ..MapDelta::default() }
+        };
+        let apply_delta = |(map, changes): &mut (ClusterMap, ChangeLog), delta| {
+            let update = map.check_delta(delta).unwrap().unwrap();
+            changes.apply_update(map, update);
+        };
+        let (mut relay, mut receiver) = Default::default();
+        apply_delta(&mut relay, build_delta(0, 1, StoreState::Active));
+        apply_delta(&mut relay, build_delta(1, 3, StoreState::Active));
+        apply_delta(&mut receiver, build_delta(0, 2, StoreState::Draining));
+        apply_delta(&mut receiver, relay.1.build_delta(&relay.0, 2));
+        assert_eq!(receiver.0, relay.0);
     }
 }
