@@ -83,3 +83,9 @@ version in a table's part of a replica does. A part with only deletions sorts fi
 A table whose footer is gone has lost the base of its checksums, so its blocks cannot be verified. The file stays in `engine/damaged/`.
 
 Commands cannot express a flush of one partition or the removal of a list item from unknown neighbors. The export therefore has a second file with the events of the change feed.
+
+## Removed and damaged stores
+
+A point first went with its store's removal, and the release of a damaged store ignored points, so both could delete the only copy of a lost write. A point now stays until its store is a member again,
+a forced recovery adds points too, and a store with one is not released. Letting the quarantine compare its log would need no operator, but needs the catalog, which may be the damaged part.
+The price is an operator's step when a server has missed a recovery and then finds a damaged table.
