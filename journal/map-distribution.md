@@ -36,6 +36,8 @@ receives from 165 to 252 kB with 1,000 servers. That total, which includes the r
 
 A restarted server can now register before it has heard a delta. A delayed request of a dead store then replaced its suspended successor in one seed of the swarm. A registration now replaces only stores that its sender's map has.
 
+The oracle that compares each server's map with the managers' found that a relay noted a record only if it differed. One that had skipped a drain and its cancellation thus left the drain on a server that had seen it.
+
 ## Confirmations
 
 A read waited for the whole map, and requests were 20 µs per store record apart. The request could list partitions and epochs, but the leader already knows which stores each change involves, so its
