@@ -20,9 +20,17 @@ A record holds the oldest pop version that may return and the key's latest deadl
 
 ## Costs (counted, not timed)
 
-A blocking pop makes two more lookups, and rewrites its records once a minute. `DEL` makes one more lookup, of the partition's record, and reads the key's record only if that exists.
+A blocking pop makes two more lookups, and extends its records once a minute. `DEL` makes one more lookup, of the partition's record, and reads the key's record only if that exists.
 `GET`, `HSET`, `ZADD` and `SET` of a string do nothing more. The test of load rounds caught one mistake: `ZUNIONSTORE` found the cold partition record in a third round, so commands with several keys now probe it.
 
 ## Limit
 
 A record lasts at least 10 minutes after its pop. A later return is refused, and the server logs it. Pushing it anyway would bring the wrong answer back.
+
+## Returns from a former primary
+
+A tester then found two losses without a crash. A deposed server dropped the return after `MOVED`, and also when it no longer had the log that showed whether the pop had committed.
+The return is now inside `RKV.ONCE`, so the server repeats it after any transient error, for nine minutes.
+
+Asking the new primary's log for the outcome would fail once that is trimmed, and a receipt for each pop would leave millions of records. Instead the key's record has the version of the last direct pop of each of its
+latest 32 epochs. An entry commits only after the earlier ones of its epoch, so that decides any pop. The price is that each direct blocking pop rewrites the record, about 50 bytes.

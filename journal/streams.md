@@ -1,0 +1,53 @@
+# Streams
+
+## Problem
+
+BullMQ, Socket.IO and conversation logs need streams with consumer groups. They must exceed memory, keep their ids through a failover, and cost the other types nothing.
+
+## Layout
+
+| Option | Result |
+|---|---|
+| Nodes of 100 entries, as in Valkey | Each append would log its whole node, since mutations are physical |
+| Groups as hidden keys | `DEL`, `RENAME`, expiry and flushes would each need a cascade |
+| **Entries, groups, consumers and pending entries as elements of one key** | Chosen. The log, the cache, copies and `admin verify` needed no change |
+
+The store takes a key without elements for a string, so an empty stream has a marker element. The header holds the first and last id, and each group the bounds of its pending ids.
+Scans therefore skip the deletion markers of trims and acknowledgements, and a delivery looks nothing up.
+
+Blocked readers wait for different ids, so the rule for pops (wake the oldest, which wakes the next) would stop at the first that blocks again. A write wakes all readers of its stream, except `XACK`, claims, deletions
+and `XREADGROUP`, which cannot help any. `$` is replaced by an id at the first wait. Keeping a version in each entry would have avoided that, at 8 bytes per entry.
+
+## Mistakes
+
+- The first `XADD` read the stream's first entry for a trim of nothing. Only a test that counts reads showed it; on a long stream that entry is cold. Without the read, pipelined rates were 104,000 to 126,000/s against 73,000 to 106,000 (one run each, on different builds).
+- `~` first deleted multiples of 100 entries. Valkey's suite expects node boundaries, so it now ends at every 100th entry ever added.
+- A blocked `XREAD` failed when its key changed type. Valkey keeps waiting.
+- `XREAD` collected the entries of all keys before the first check of the reply's size, so repeating one key multiplied its memory.
+
+## Measurements
+
+Measured with `benchmarks/streams.py`: one primary and two replicas on five cores, 100-byte values, 1,000 streams, closed loop, 2 s per cell, on a machine with a load average above 40.
+Valkey 9.1.0 has `appendfsync always`, and `WAITAOF 1 2` ends each pipeline. Each cell has two runs, before and after the first fix above: thousands of `XADD`/s, and p99 in ms.
+
+| Clients × pipeline | RushKV | Valkey |
+|---|---|---|
+| 16 × 1 | 18.8 at 2.8; 13.3 at 5.7 | 4.8 at 5.0; 4.0 at 6.9 |
+| 128 × 1 | 48.7 at 5.0; 28.8 at 9.1 | 21.7 at 5.7; 12.4 at 11.3 |
+| 512 × 1 | 44.2 at 9.2; 48.8 at 14.9 | 30.1 at 34.0; 18.5 at 37.1 |
+| 16 × 16 | 106 at 11.9; 126 at 17.8 | 1.0 at 4.3; 1.0 at 13.3 |
+| 64 × 16 | 73.8 at 40.5; 104 at 35.4 | 4.0 at 10.5; 4.0 at 21.0 |
+| 32 × 64 | 73.3 at 14.5; 105 at 28.1 | 85.7 at 22.5; 14.0 at 26.2 |
+
+Without pipelines, RushKV has 2.2 to 3.9 times Valkey's rate at a lower p99 up to 128 clients, and 1.5 to 2.6 times at 512. The pipelined rows prove little: Valkey's rates there look like waits for a timer in `WAITAOF`, which was not diagnosed,
+and its one good run beat RushKV's.
+
+CPU time of all three servers per pipelined command in µs, three runs, before that fix:
+
+| Case | 1,000 entries | 10 million |
+|---|---|---|
+| Append with `MAXLEN ~` | 12.1 to 14.6 | 16.6 to 20.2 |
+| Last page of 20 | 7.4 to 8.8 | 7.7 to 10.2 |
+| Random page of 20 | 9.2 to 10.5 | 74 to 81 |
+
+A random page misses the target of twice the cost. The stream has over a gigabyte, so such a page is probably loaded from the engine, in a load of at least 64 elements. That was not profiled, and no smaller load was tried.
