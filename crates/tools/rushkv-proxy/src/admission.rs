@@ -9,6 +9,8 @@ use rushkv_client::Client;
 use rushkv_runtime::read_clock;
 use rushkv_types::{Duration, Instant};
 
+use super::requests::Requests;
+
 /// What the connections of one thread share.
 #[derive(Default)]
 struct ThreadLoad {
@@ -38,11 +40,26 @@ fn measure_thread_delay() -> Duration {
     })
 }
 
+/// The size of the unanswered commands that a connection may have beside others, however slowly they are answered. Many connections
+/// with megabytes each would make one of them wait beyond its reply timeout.
+const MAX_UNPACED_BYTES: usize = 128 << 10;
+
 /// What one pass over the input may do.
 pub struct Allowance {
-    pub max_step_count: usize,
+    max_step_count: usize,
+    /// The limit that applies instead while the unanswered commands have [`MAX_UNPACED_BYTES`] or more.
+    max_paced_step_count: usize,
     /// The offsets in the input at which a command is shed.
     pub refused_offsets: Range<usize>,
+}
+
+impl Allowance {
+    /// Returns whether a connection with `requests` may start another command.
+    #[inline]
+    pub fn permits_command(&self, requests: &Requests) -> bool {
+        let is_paced = requests.get_request_bytes() >= MAX_UNPACED_BYTES;
+        requests.get_step_count() < if is_paced { self.max_paced_step_count } else { self.max_step_count }
+    }
 }
 
 /// The admission state of one connection.
@@ -60,7 +77,7 @@ impl Admission {
         &mut self,
         id: u64,
         client: Option<&Client>,
-        requests: &super::requests::Requests,
+        requests: &Requests,
         input_bytes: usize,
         now: Instant,
     ) -> Allowance {
@@ -74,12 +91,12 @@ impl Admission {
             queue.delay * factor > MAX_CALL_QUEUE_DELAY
                 || (is_contended && measure_thread_delay() * factor > MAX_THREAD_DELAY)
         });
-        let max_step_count = match client.is_some_and(Client::may_be_rate_limited) {
-            true => max_step_count.min(self.pacing.update_limit(requests.finished_count, now)),
-            false => max_step_count,
-        };
+        let paced_count = max_step_count.min(self.pacing.update_limit(requests.finished_count, now));
+        let max_step_count =
+            if client.is_some_and(Client::may_be_rate_limited) { paced_count } else { max_step_count };
+        let max_paced_step_count = if is_contended { paced_count } else { max_step_count };
         let refused_offsets = THREAD_LOAD
             .with_borrow_mut(|load| self.input.find_refused_input(id, &mut load.surges, self.capacity, now));
-        Allowance { max_step_count, refused_offsets }
+        Allowance { max_step_count, max_paced_step_count, refused_offsets }
     }
 }

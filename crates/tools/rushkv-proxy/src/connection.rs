@@ -20,7 +20,7 @@ use rushkv_types::Instant;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::time::{Sleep, sleep, timeout};
 
-use super::admission::{Admission, Allowance};
+use super::admission::Admission;
 use super::blocking::{BlockingPhase, InputState};
 use super::budget::{MemoryAccount, Usage};
 use super::input_monitor::InputMonitor;
@@ -360,7 +360,7 @@ impl<Stream: AsyncRead + AsyncWrite + Unpin> Connection<Stream> {
         let (session, input, mut offset) = (&mut self.session, self.socket.input.get_bytes(), 0);
         let output = &mut self.socket.output;
         self.parser.set_max_request_bytes(get_max_request_bytes(session.is_authenticated()));
-        let Allowance { max_step_count, refused_offsets } = self.admission.begin_pass(
+        let allowance = self.admission.begin_pass(
             session.state.id,
             session.client.as_ref(),
             &session.requests,
@@ -374,8 +374,8 @@ impl<Stream: AsyncRead + AsyncWrite + Unpin> Connection<Stream> {
             {
                 break Stop::Backpressure;
             }
-            let is_shed = refused_offsets.contains(&offset);
-            if !is_shed && offset < input.len() && session.requests.get_step_count() >= max_step_count {
+            let is_shed = allowance.refused_offsets.contains(&offset);
+            if !is_shed && offset < input.len() && !allowance.permits_command(&session.requests) {
                 break Stop::Backpressure;
             }
             match self.parser.parse_request(&input[offset..]) {

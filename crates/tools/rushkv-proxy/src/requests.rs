@@ -79,6 +79,10 @@ impl Requests {
         self.pipeline.get_step_count()
     }
 
+    pub fn get_request_bytes(&self) -> usize {
+        self.pipeline.get_request_bytes()
+    }
+
     /// Returns whether the only unanswered command is one that a library may safely send again.
     pub fn has_only_repeatable_write(&self) -> bool {
         self.is_last_repeatable && self.get_step_count() == 1
