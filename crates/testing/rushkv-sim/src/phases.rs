@@ -164,9 +164,9 @@ impl Simulation {
     /// Waits until the members of each partition are on different hosts, as far as there are enough. A healthy cluster
     /// may not be there yet, because a server that has just restarted receives no copy.
     fn wait_for_host_spread(&mut self, topology: &Topology) -> Result<(), Violation> {
-        let (host_count, mut late_partition) =
-            (topology.server_count.div_ceil(topology.servers_per_host), None);
-        self.wait_until(self.world.now + CONVERGENCE_DEADLINE, |simulation| {
+        let host_count = topology.server_count.div_ceil(topology.servers_per_host);
+        let (deadline, mut late_partition) = (self.world.now + CONVERGENCE_DEADLINE, None);
+        let mut is_spread = |simulation: &mut Self| {
             let map = &simulation.cluster.map;
             late_partition = map.partitions.iter().position(|configuration| {
                 let hosts: Vec<_> = configuration
@@ -176,7 +176,12 @@ impl Simulation {
                 BTreeSet::from_iter(&hosts).len() < hosts.len().min(host_count)
             });
             late_partition.is_none()
-        })?;
+        };
+        while !self.wait_until(deadline.min(self.world.now + SECOND), &mut is_spread)?
+            && self.world.now < deadline
+        {
+            self.end_forgotten_drain()?;
+        }
         let Some(partition) = late_partition else { return Ok(()) };
         let message = format!("two members stay on one host, although there are {host_count} hosts");
         Err(Violation::new(ViolationKind::Configuration, Some(PartitionId::from_index(partition)), message))
