@@ -1,7 +1,7 @@
 //! The metrics of one process at one moment.
 
 use prometheus::core::Collector;
-use prometheus::{IntCounter, IntGauge, Opts, Registry, TextEncoder};
+use prometheus::{Counter, IntCounter, IntGauge, Opts, Registry, TextEncoder};
 
 use crate::{INVALID_METRIC, NAMESPACE};
 
@@ -51,6 +51,20 @@ impl Report {
         let options = build_options(&format!("{name}_total"), help, labels);
         let counter = IntCounter::with_opts(options).expect(INVALID_METRIC);
         counter.inc_by(value);
+        self.add_collector(counter);
+    }
+
+    /// Adds one series of a counter of time. The name gets the suffix `_seconds_total`.
+    pub fn add_labeled_duration(
+        &mut self,
+        name: &str,
+        help: &str,
+        labels: &[(&str, &str)],
+        value: std::time::Duration,
+    ) {
+        let counter = Counter::with_opts(build_options(&format!("{name}_seconds_total"), help, labels))
+            .expect(INVALID_METRIC);
+        counter.inc_by(value.as_secs_f64());
         self.add_collector(counter);
     }
 

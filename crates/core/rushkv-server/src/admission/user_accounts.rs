@@ -188,11 +188,11 @@ impl UserAccounts {
                         usage.call_count,
                     );
                     let help = "Time of the event loop for the first attempts of those commands.";
-                    report.add_labeled_counter(
-                        "user_command_microseconds",
+                    report.add_labeled_duration(
+                        "user_command",
                         help,
                         &labels,
-                        usage.nanoseconds / 1000,
+                        Duration::from_nanos(usage.nanoseconds),
                     );
                 }
             });
