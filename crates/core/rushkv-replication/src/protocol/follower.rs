@@ -191,8 +191,10 @@ impl Follower {
             && peer.health == Health::Unreachable
             && (context.copies.chunk_times.get(&peer.member.store))
                 .is_some_and(|&time| now - time <= timeouts.takeover_delay);
+        // Only the last verified member can admit the restarted ones. It then hands over.
+        let is_last_member = !peer.is_current && iter_other_backups(state, context).next().is_none();
         let is_eligible = health.failure.is_none()
-            && !health.is_stopping
+            && (!health.is_stopping || is_last_member)
             && !is_receiving_chunks
             && state.divergence.is_none();
         let describe_view = |succession_index| BackupView {

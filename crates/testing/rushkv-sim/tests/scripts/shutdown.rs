@@ -4,7 +4,7 @@ use rushkv_sim::driver::LinkEffect;
 use rushkv_sim::plan::FaultKind;
 use rushkv_types::driver::ConnectionId;
 
-use crate::harness::{MANAGERS, Script};
+use crate::harness::{MANAGERS, POWER_LOSS, Script};
 
 fn is_closed(script: &Script, session: ConnectionId) -> bool {
     script.simulation.operator.sessions[&session].1
@@ -80,4 +80,22 @@ fn primary_that_cannot_hand_over_ends_its_blocked_commands_and_starts_no_write()
     let reply = script.execute_in_session(writer, "{p}");
     assert!(reply == "TRYAGAIN" || reply == "TIMEDOUT", "{reply}");
     script.wait_for_session_end(writer);
+}
+
+#[test]
+fn stopping_server_that_is_the_last_verified_member_admits_the_restarted_ones() {
+    let mut script = Script::start_cluster(1, |plan| plan.hardware.socket_buffer_bytes = 1 << 10);
+    let ([primary, stopping, evicted], client) = (script.get_members(), script.simulation.operator.endpoint);
+    script.evict_backup(evicted, 500);
+    script.inject_fault(&[evicted], POWER_LOSS, 1_500);
+    // An undelivered reply keeps the stopping server running.
+    let session = script.open_session(stopping);
+    script.impair_link(&[stopping], &[client], LinkEffect::Hold, 25_000);
+    script.send_lines(session, &format!("ECHO {}", "v".repeat(4096)));
+    script.run_for(50);
+    script.inject_fault(&[stopping], FaultKind::Shutdown, 30_000);
+    script.run_for(50);
+    script.inject_fault(&[primary], POWER_LOSS, 100);
+    script.check_service();
+    assert!(script.simulation.cluster.get_server(stopping).is_some(), "the server has exited");
 }
