@@ -2,8 +2,9 @@
 
 use rushkv_sim::driver::{EngineOperation, LinkEffect, MILLISECOND};
 use rushkv_sim::plan::{FaultKind, Plan};
+use rushkv_types::driver::ConnectionId;
 
-use crate::harness::{MANAGERS, run_adjusted_script, run_script};
+use crate::harness::{MANAGERS, Script, run_adjusted_script, run_script};
 
 /// Jedis has the shortest timeout after which a library sends a request again.
 const LIBRARY_TIMEOUT_MS: u64 = 2_000;
@@ -48,20 +49,41 @@ fn use_long_writes(plan: &mut Plan) {
     (plan.tuning.min_failure_timeout_ms, plan.tuning.max_failure_timeout_ms) = (400, 400);
 }
 
+/// Sends `write_count` long writes on `sessions` in turn, requires their success, and returns the milliseconds that they take.
+fn execute_long_writes(script: &mut Script, sessions: &[ConnectionId], write_count: usize) -> u64 {
+    script.inject_fault(&script.get_members(), FaultKind::SlowDiskMs(25), 8_000);
+    let (start_time, sessions) = (script.simulation.world.now, sessions.iter().cycle().take(write_count));
+    for (index, &session) in sessions.clone().enumerate() {
+        script.send_lines(session, &format!("SET {{t}}:{index} {}", "x".repeat(40_000)));
+    }
+    sessions.for_each(|&session| assert_eq!(script.read_session_text(session), "OK"));
+    (script.simulation.world.now - start_time) / MILLISECOND
+}
+
 #[test]
 fn pipeline_that_keeps_committing_outlasts_the_reply_timeout() {
-    run_adjusted_script(use_long_writes, |script| {
-        let members = script.get_members();
-        let session = script.open_session(members[0]);
-        script.inject_fault(&members, FaultKind::SlowDiskMs(25), 5_000);
-        let start_time = script.simulation.world.now;
-        for index in 0..20 {
-            script.send_lines(session, &format!("SET {{t}}:{index} {}", "x".repeat(40_000)));
-        }
-        assert_eq!([(); 20].map(|()| script.read_session_text(session)), ["OK"; 20]);
-        let duration_ms = (script.simulation.world.now - start_time) / MILLISECOND;
-        assert!(duration_ms > LIBRARY_TIMEOUT_MS, "the writes took only {duration_ms} ms");
-    });
+    for has_library in [false, true] {
+        run_adjusted_script(use_long_writes, |script| {
+            let primary = script.get_primary();
+            let sessions = match has_library {
+                true => vec![script.open_library_session(primary, "redis-py")],
+                false => (0..20).map(|_| script.open_session(primary)).collect(),
+            };
+            let duration_ms = execute_long_writes(script, &sessions, 20);
+            assert!(duration_ms > LIBRARY_TIMEOUT_MS, "the writes took only {duration_ms} ms");
+        });
+    }
+}
+
+#[test]
+#[should_panic(expected = "go-redis would have sent the pipeline again")]
+fn known_issue_short_pipeline_of_slow_writes_outlasts_the_timeout_of_go_redis() {
+    let script = &mut Script::start_cluster(1, use_long_writes);
+    let session = script.open_library_session(script.get_primary(), "go-redis");
+    assert!(
+        execute_long_writes(script, &[session], 55) < 5_000,
+        "go-redis would have sent the pipeline again"
+    );
 }
 
 #[test]
@@ -82,7 +104,7 @@ fn write_in_flight_survives_a_freeze_of_the_whole_cluster() {
 fn write_in_the_queue_of_long_requests_is_answered_before_the_library_timeout() {
     run_adjusted_script(use_long_writes, |script| {
         let members = script.get_members();
-        let sessions = [(); 24].map(|()| script.open_session(members[0]));
+        let sessions = [(); 24].map(|()| script.open_library_session(members[0], "jedis"));
         script.inject_fault(&members, FaultKind::SlowDiskMs(25), 5_000);
         for (index, &session) in sessions.iter().enumerate() {
             script.send_lines(session, &format!("APPEND {{t}}:{index} {}", "x".repeat(40_000)));
