@@ -45,7 +45,7 @@ The summary of a run lists the servers' event counters, which show the paths tha
 | P3 Order | A key's version grows with the index. A partition's write versions are unique and agree with real time. A pipeline's commands on one hash key take effect in order, through the proxy and on a server, also if only some are long requests |
 | P4 Atomicity | All keys of a hash key reflect the same writes, also a 1 MiB value and all 17,000 scores of a sorted set, through `ZUNIONSTORE`, `RENAME` and `ZREMRANGEBYRANK` |
 | P5 Availability; serving without managers | Every proxy request succeeds within 10 s. Time in episodes with several faulty nodes does not count |
-| Retryable errors | No token that only got `MOVED`, `TRYAGAIN` or `CLUSTERDOWN` is in a log. An undocumented error is a violation. `test_overload.py` checks the same for writes that the proxy's native client sheds |
+| Retryable errors | No token that only got `MOVED`, `TRYAGAIN` or `CLUSTERDOWN` is in a log. An undocumented error is a violation. The proxy's test `shed_writes_are_not_applied` checks the same for shed writes |
 | Exactly-once | No token appears twice. Any client may repeat an `RKV.ONCE` request, also concurrently, and gets the first reply |
 | Expiry | A key expires within 50 ms of its deadline, and never returns, also after a `SCAN` omitted it while its TTL changed |
 | Drains; reads under write backpressure | `test_slow_disks.py`: of five concurrent drains of five servers, two succeed. Long reads do not wait for write capacity |

@@ -60,6 +60,10 @@ The rule above left a write that waits behind a long request or under backpressu
 This deleted the measurement of stalls, `RKV.PARTITION N STALL` and the client's probes. The cost is that a single write of over 1.5 s, such as a long script, now fails unless it uses `RKV.ONCE`, or `--reply-timeout` is raised.
 The probes had also revealed lost messages of a tunnel by accident, so the forwarding client now has a connection timeout of 350 ms.
 
+A tester then loaded 16 pipelines of 100 kB values through the proxy into three servers on one CPU, and 142 to 578 of 3,200 writes failed (measured, three runs). Each connection had 8 MiB in flight, so some waited
+for over 1.5 s behind the others. Concurrent connections now keep 128 KiB or 50 ms of work in flight, which alone gave no error (one run). A client without a library name also keeps waiting while its partition commits,
+because it cannot be told from a bulk loader.
+
 go-redis has one deadline for all replies of a pipeline. A pipeline that advances for over 5 s has the bytes of a bulk load, and even its refusal could take that long.
 
 ## Found by the full swarm

@@ -49,15 +49,19 @@ fn use_long_writes(plan: &mut Plan) {
     (plan.tuning.min_failure_timeout_ms, plan.tuning.max_failure_timeout_ms) = (400, 400);
 }
 
-/// Sends `write_count` long writes on `sessions` in turn, requires their success, and returns the milliseconds that they take.
-fn execute_long_writes(script: &mut Script, sessions: &[ConnectionId], write_count: usize) -> u64 {
+/// Sends `write_count` long writes on `sessions` in turn, and returns their replies and the milliseconds that they take.
+fn execute_long_writes(
+    script: &mut Script,
+    sessions: &[ConnectionId],
+    write_count: usize,
+) -> (Vec<String>, u64) {
     script.inject_fault(&script.get_members(), FaultKind::SlowDiskMs(25), 8_000);
     let (start_time, sessions) = (script.simulation.world.now, sessions.iter().cycle().take(write_count));
     for (index, &session) in sessions.clone().enumerate() {
         script.send_lines(session, &format!("SET {{t}}:{index} {}", "x".repeat(40_000)));
     }
-    sessions.for_each(|&session| assert_eq!(script.read_session_text(session), "OK"));
-    (script.simulation.world.now - start_time) / MILLISECOND
+    let replies = sessions.map(|&session| script.read_session_text(session)).collect();
+    (replies, (script.simulation.world.now - start_time) / MILLISECOND)
 }
 
 #[test]
@@ -69,21 +73,21 @@ fn pipeline_that_keeps_committing_outlasts_the_reply_timeout() {
                 true => vec![script.open_library_session(primary, "redis-py")],
                 false => (0..20).map(|_| script.open_session(primary)).collect(),
             };
-            let duration_ms = execute_long_writes(script, &sessions, 20);
+            let (replies, duration_ms) = execute_long_writes(script, &sessions, 20);
+            assert_eq!(replies, ["OK"; 20]);
             assert!(duration_ms > LIBRARY_TIMEOUT_MS, "the writes took only {duration_ms} ms");
         });
     }
 }
 
 #[test]
-#[should_panic(expected = "go-redis would have sent the pipeline again")]
-fn known_issue_short_pipeline_of_slow_writes_outlasts_the_timeout_of_go_redis() {
-    let script = &mut Script::start_cluster(1, use_long_writes);
-    let session = script.open_library_session(script.get_primary(), "go-redis");
-    assert!(
-        execute_long_writes(script, &[session], 55) < 5_000,
-        "go-redis would have sent the pipeline again"
-    );
+fn short_pipeline_of_slow_writes_is_answered_within_the_timeout_of_go_redis() {
+    run_adjusted_script(use_long_writes, |script| {
+        let session = script.open_library_session(script.get_primary(), "go-redis");
+        let (replies, duration_ms) = execute_long_writes(script, &[session], 55);
+        assert_eq!([&replies[0], &replies[54]], ["OK", "TIMEDOUT"]);
+        assert!(duration_ms < 5_000, "go-redis would have sent the pipeline again after {duration_ms} ms");
+    });
 }
 
 #[test]
