@@ -41,6 +41,8 @@ pub struct StoreSample {
     primary_count: u64,
     rate: u64,
     is_saturated: bool,
+    /// One of its primaries does not serve.
+    has_outage: bool,
     deficit: CpuDeficit,
 }
 
@@ -50,7 +52,8 @@ impl StoreSample {
         let rates = report.primaries.iter().flat_map(|primary| [primary.read_rate, primary.write_rate]);
         let rate = rates.chain([backup_read_rate]).map(u64::from).sum();
         let primary_count = report.primaries.len() as u64;
-        Self { member, primary_count, rate, is_saturated: report.is_saturated, deficit }
+        let has_outage = report.primaries.iter().any(|primary| !primary.is_serving);
+        Self { member, primary_count, rate, is_saturated: report.is_saturated, has_outage, deficit }
     }
 
     fn has_spare_cpu(&self) -> bool {
@@ -107,6 +110,10 @@ impl Outliers {
     pub fn update_limits(&mut self, samples: &[StoreSample], now: Instant) -> BTreeMap<StoreId, usize> {
         self.release_stores(samples, now);
         self.detect_outliers(samples, now);
+        // The planner uses no unfit store, but a partition without service may need this one.
+        if samples.iter().any(|sample| sample.has_outage) {
+            self.by_member.values_mut().for_each(|outlier| outlier.is_excluded = false);
+        }
         let limits = self
             .by_member
             .iter()
@@ -185,7 +192,7 @@ impl Outliers {
 mod tests {
     use super::*;
 
-    /// The primary count, the rate, the saturation and the deficit in milliseconds of a store.
+    /// The primary count, the rate, the saturation and the deficit in milliseconds of a store. A rate of 0 is an outage.
     type Load = (u64, u64, bool, u64);
     const NORMAL: Load = (8, 4_000, false, 0);
     const SLOW: Load = (8, 2_000, true, 0);
@@ -202,7 +209,14 @@ mod tests {
             let loads = (0..8).zip(loads.iter().chain([&NORMAL; 8]));
             let samples = loads.map(|(index, &(primary_count, rate, is_saturated, deficit_ms))| {
                 let deficit = CpuDeficit(Duration::from_millis(deficit_ms));
-                StoreSample { member: create_member(index), primary_count, rate, is_saturated, deficit }
+                StoreSample {
+                    member: create_member(index),
+                    primary_count,
+                    rate,
+                    is_saturated,
+                    has_outage: rate == 0,
+                    deficit,
+                }
             });
             now += Duration::from_secs(1);
             limits = outliers.update_limits(&samples.collect::<Vec<_>>(), now);
@@ -233,6 +247,13 @@ mod tests {
         assert_eq!(find_outliers(&[(9, &[PAUSING; 3])]), [(0, 0, true), (1, 0, false)]);
         assert_eq!(find_outliers(&[(1, &[PAUSING]), (1, &[STARVED])]), [(0, 0, true)]);
         assert_eq!(find_outliers(&[(1, &[PAUSING]), (1, &[])]), [(0, 0, false)]);
+    }
+
+    #[test]
+    fn outage_of_any_partition_suspends_an_exclusion() {
+        let outage: (usize, &[Load]) = (1, &[PAUSING, (8, 0, false, 0)]);
+        assert_eq!(find_outliers(&[(1, &[PAUSING]), outage]), [(0, 0, false)]);
+        assert_eq!(find_outliers(&[outage, (1, &[PAUSING])]), [(0, 0, true)]);
     }
 
     #[test]
