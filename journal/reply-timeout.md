@@ -61,8 +61,8 @@ This deleted the measurement of stalls, `RKV.PARTITION N STALL` and the client's
 The probes had also revealed lost messages of a tunnel by accident, so the forwarding client now has a connection timeout of 350 ms.
 
 A tester then loaded 16 pipelines of 100 kB values through the proxy into three servers on one CPU, and 142 to 578 of 3,200 writes failed (measured, three runs). Each connection had 8 MiB in flight, so some waited
-for over 1.5 s behind the others. Concurrent connections now keep 128 KiB or 50 ms of work in flight, which alone gave no error (one run). A client without a library name also keeps waiting while its partition commits,
-because it cannot be told from a bulk loader.
+for over 1.5 s behind the others. Concurrent connections now keep 128 KiB or 50 ms of work in flight, which alone gave no error (one run). Commit 896b89de also let a client without a library name wait while its partition commits.
+That was reverted, because a library that sends again without stating its name would again apply a write twice.
 
 go-redis has one deadline for all replies of a pipeline. A pipeline that advances for over 5 s has the bytes of a bulk load, and even its refusal could take that long.
 

@@ -315,7 +315,6 @@ impl Server {
         match notification {
             Notification::Committed { partition, version } => {
                 self.store.commit_version(partition, version);
-                self.reply_timeouts.record_commit(partition, self.now);
                 self.feeds.record_commit(partition);
                 self.release_committed_replies(host, partition, version);
             }

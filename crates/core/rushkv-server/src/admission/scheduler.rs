@@ -256,7 +256,6 @@ impl Server {
                 schedule.input.find_refused_input(id, &mut scheduler.surges, capacity, self.now);
             if is_throttled
                 && connection.resend_risk.has_write()
-                && !connection.session.library_name.is_empty()
                 && self.reply_timeouts.has_timed_out(&self.clients, id)
             {
                 refused_offsets = 0..usize::MAX;

@@ -225,13 +225,7 @@ impl Server {
             || self.arrival_clock.adjust_time(self.now) < header.start_deadline
         {
             Continue(())
-        } else if self.reply_timeouts.has_timed_out(&self.clients, header.origin.connection)
-            && !self.reply_timeouts.permits_longer_wait(
-                &self.clients,
-                header.origin.connection,
-                header.partition,
-            )
-        {
+        } else if self.reply_timeouts.has_timed_out(&self.clients, header.origin.connection) {
             // Its commit could coincide with the timeout of its library.
             let reason = "was not reached within --reply-timeout";
             self.refuse_request(host, header.origin, header.partition, reason);

@@ -2,8 +2,7 @@
 //!
 //! The connection of such a pipeline never waits for longer than `reply_timeout` for its next reply, whatever the cause. Its
 //! waiting requests are then *overdue*, and get an error. Each reply restarts the timeout, so a pipeline that advances has no
-//! limit. Blocking commands are exempt. The libraries that send requests again all state their name. A client without one, such as a
-//! bulk loader, therefore keeps waiting while the partition commits other writes.
+//! limit. Blocking commands are exempt.
 //!
 //! A write that is answered with `UNCERTAIN` is in the log, so later writes follow it. Later reads observe it too, and
 //! wait for its commit. See `journal/reply-timeout.md`.
@@ -57,8 +56,6 @@ pub(crate) struct ReplyTimeouts {
     /// the backups can answer.
     timeout_start: Instant,
     min_timeout_start: Instant,
-    /// By partition, the time of the latest commit.
-    commit_times: Vec<Instant>,
     /// The version of the latest uncommitted write of each partition that was answered with `UNCERTAIN`.
     uncertain_versions: BTreeMap<PartitionId, Version>,
 }
@@ -66,37 +63,13 @@ pub(crate) struct ReplyTimeouts {
 impl ReplyTimeouts {
     /// Returns whether the request of `origin`, which has to wait and is no blocking command, must get an error now.
     #[inline]
-    pub(crate) fn is_overdue(
-        &self,
-        clients: &Clients,
-        origin: Origin,
-        partition: PartitionId,
-        received_at: Instant,
-    ) -> bool {
+    pub(crate) fn is_overdue(&self, clients: &Clients, origin: Origin, received_at: Instant) -> bool {
         received_at < self.min_timeout_start
             && clients.risks_resend(origin, self.swept_at)
-            && !self.permits_longer_wait(clients, origin.connection, partition)
             && clients.get_reply_times(origin.connection).is_some_and(|times| {
                 times.succeeded_at.max(received_at) < self.timeout_start
                     || self.has_timed_out(clients, origin.connection)
             })
-    }
-
-    /// Returns whether the client of the connection `id` has named no library, and `partition` has recently committed.
-    pub(crate) fn permits_longer_wait(
-        &self,
-        clients: &Clients,
-        id: ConnectionId,
-        partition: PartitionId,
-    ) -> bool {
-        self.commit_times.get(partition.to_index()).is_some_and(|&time| time > self.timeout_start)
-            && clients.get_connection(id).is_some_and(|connection| connection.session.library_name.is_empty())
-    }
-
-    #[inline]
-    pub(crate) fn record_commit(&mut self, partition: PartitionId, now: Instant) {
-        self.commit_times.resize(self.commit_times.len().max(partition.to_index() + 1), Instant::ZERO);
-        self.commit_times[partition.to_index()] = now;
     }
 
     /// Returns whether the client of the connection `id` has waited for `reply_timeout` without any reply.

@@ -282,12 +282,7 @@ impl Server {
             let is_expired = |reply: &UncommittedReply| {
                 now - reply.executed_at >= if is_draining { reply_timeout } else { write_timeout }
                     || (!reply.can_block
-                        && self.reply_timeouts.is_overdue(
-                            &self.clients,
-                            reply.origin,
-                            partition,
-                            reply.received_at,
-                        ))
+                        && self.reply_timeouts.is_overdue(&self.clients, reply.origin, reply.received_at))
             };
             if queue.iter().any(is_expired) {
                 link_next_writes(queue);

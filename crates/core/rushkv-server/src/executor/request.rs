@@ -282,13 +282,7 @@ impl ParkedRequest {
     /// See [`ReplyTimeouts::is_overdue`].
     #[inline]
     pub(crate) fn is_overdue(&self, timeouts: &ReplyTimeouts, clients: &Clients) -> bool {
-        !self.can_block()
-            && timeouts.is_overdue(
-                clients,
-                self.header.origin,
-                self.header.partition,
-                self.header.received_at,
-            )
+        !self.can_block() && timeouts.is_overdue(clients, self.header.origin, self.header.received_at)
     }
 
     /// Checks that the keys of a blocking command fit into the client buffers once they are indexed.
