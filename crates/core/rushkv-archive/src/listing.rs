@@ -193,6 +193,14 @@ mod tests {
     }
 
     #[test]
+    fn end_of_the_archive_follows_the_snapshot_with_the_highest_version() {
+        let mut listing = build_listing(&[5, 10], &[(10, 12)]);
+        listing.snapshots[0].time = 1_000;
+        let plan = listing.plan_restore(&ArchiveProgress::default(), None).unwrap().unwrap();
+        assert_eq!(plan.chain.get_cursor(), build_cursor(12));
+    }
+
+    #[test]
     fn progress_reveals_the_loss_of_the_last_object() {
         let (listing, mut progress) = (build_listing(&[0], &[(0, 5)]), ArchiveProgress::default());
         progress.record_mark(PartitionId::FIRST, Generation::default(), 500, Version(9));

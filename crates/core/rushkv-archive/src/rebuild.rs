@@ -1,5 +1,7 @@
 //! Rebuilds the keys that a partition had at a time: the pages of a snapshot, and then its log.
 
+use std::collections::BTreeMap;
+
 use rushkv_store::WriteApplier;
 use rushkv_types::feed::FeedWrite;
 use rushkv_types::storage::Engine;
@@ -66,7 +68,12 @@ impl PartitionListing {
         let mut chains = self.iter_chains(progress);
         let chain = match time {
             Some(time) => chains.rfind(|chain| chain.get_range().contains(&time)),
-            None => chains.max_by_key(|chain| chain.end_time.max(chain.snapshot.time)),
+            // A successor's later snapshot can have an earlier version, from which no log was uploaded or kept.
+            None => {
+                let last_chains: BTreeMap<_, _> =
+                    chains.map(|chain| (chain.snapshot.generation, chain)).collect();
+                last_chains.into_values().max_by_key(|chain| chain.end_time.max(chain.snapshot.time))
+            }
         };
         let Some(mut chain) = chain else { return Ok(None) };
         if let (None, Some(version)) = (time, chain.missing_version) {
