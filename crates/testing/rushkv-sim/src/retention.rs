@@ -94,7 +94,10 @@ impl Simulation {
                 self.cluster.map.partitions[replica.partition].recovery_epoch != Epoch::NONE
             }
             SupersessionReason::MissedRecovery => {
-                replica.is_unconfirmed && self.world.probe_counts.contains_key("manager_partition_recovered")
+                // A manager that applies the recovery before it leads counts no probe.
+                replica.is_unconfirmed
+                    && (self.oracles.has_seen_recovery
+                        || self.world.probe_counts.contains_key("manager_partition_recovered"))
             }
             SupersessionReason::ForkedHistory => true,
             SupersessionReason::ConflictingEntry

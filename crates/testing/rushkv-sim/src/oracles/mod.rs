@@ -111,6 +111,8 @@ pub struct Oracles {
     /// The latest checked revision of each node.
     checked_revisions: Vec<u64>,
     departures: Departures,
+    /// Some partition has had a primary whose incarnation was no member before, which only a recovery appoints.
+    pub has_seen_recovery: bool,
     /// A test has exceeded the fault model, so the replicas may contradict the reference.
     pub ignores_replicas: bool,
     /// The same for the managers' maps.
@@ -148,6 +150,7 @@ impl Oracles {
             checked_revisions: vec![0; machine_count],
             ignores_replicas: false,
             ignores_maps: false,
+            has_seen_recovery: false,
             forked_machine: None,
             departures: Departures::default(),
         }
@@ -300,6 +303,8 @@ impl Oracles {
             if old.is_some_and(|old| old.primary_epoch != configuration.primary_epoch) {
                 world.count_probe("sim_primary_changed", machine, world.now);
             }
+            self.has_seen_recovery |=
+                old.is_some_and(|old| old.iter_members().all(|member| member != configuration.primary));
             check_transition(old, configuration)
                 .map_err(|message| Violation::new(ViolationKind::Configuration, Some(partition), message))?;
             let record = &self.partitions[partition];
