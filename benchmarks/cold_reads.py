@@ -3,13 +3,18 @@
 
 The servers bypass the page cache unless `--page-cache` is given, so every load reads the device. All three
 share that device. With `--partitions 1`, one of them serves all requests, as if it had the device to itself.
+
+This measures 16 GB per server for 30 minutes, and needs about 80 GB of disk:
+
+    benchmarks/cold_reads.py --workload workloads/peak-25x.json --memory 4GiB --rate 28333 \\
+        --warmup 60 --duration 1800 --server-cpus 0-11 --load-cpus 12-15
 """
 
 import argparse
 import os
 import shutil
 import tempfile
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 from pathlib import Path
 
 from clusters import (
@@ -26,6 +31,7 @@ from clusters import (
 from dev_cluster import DevCluster, Node, fetch_metrics
 
 SERVER_COUNT = 3
+DEBT_SAMPLE_COUNT = 20
 CACHED_WORKLOAD = ["--workload", REPOSITORY / "workloads/cached-reads.json"]
 
 
@@ -56,13 +62,17 @@ def measure_reads(arguments: argparse.Namespace, cluster: DevCluster) -> None:
     servers = cluster.servers
     rate = arguments.rate * min(SERVER_COUNT, arguments.partitions)
     cold, cached = ["--workload", arguments.workload, "--preloaded"], [*CACHED_WORKLOAD, "--preloaded"]
-    run_bench(arguments, cluster, [*cold, "--rate", rate // 2, "--duration", 4, "--seed", 0])
+    run_bench(arguments, cluster, [*cold, "--rate", rate // 2, "--duration", arguments.warmup, "--seed", 0])
     alone = run_bench(arguments, cluster, [*cached, "--warmup", 1, "--duration", 2])
     old_seconds, old_metrics = read_thread_seconds(servers), fetch_metrics(servers)
     old_byte_count = count_device_bytes(servers)
     with ThreadPoolExecutor() as executor:
         beside = executor.submit(run_bench, arguments, cluster, [*cached, "--duration", arguments.duration])
-        result = run_bench(arguments, cluster, [*cold, "--duration", arguments.duration, "--rate", rate])
+        options = [*cold, "--duration", arguments.duration, "--rate", rate]
+        measured_run, debts = executor.submit(run_bench, arguments, cluster, options), []
+        while wait([measured_run], arguments.duration / DEBT_SAMPLE_COUNT).not_done:
+            debts.append(int(fetch_metrics(servers)["compaction_debt_bytes"] / SERVER_COUNT) >> 20)
+        result = measured_run.result()
     seconds, metrics = read_thread_seconds(servers), fetch_metrics(servers)
     miss_count = metrics["cache_misses_total"] - old_metrics["cache_misses_total"]
     kilobytes_per_miss = (count_device_bytes(servers) - old_byte_count) / miss_count / 1000
@@ -73,6 +83,7 @@ def measure_reads(arguments: argparse.Namespace, cluster: DevCluster) -> None:
     print(f"cached reads alone: {format_latency(alone)}")
     print(f"cached reads beside it: {format_latency(beside.result())}")
     print(f"{miss_count:.0f} misses; per miss: {kilobytes_per_miss:.1f} kB read, CPU microseconds {summary}")
+    print(f"compaction debt per server over time, in MiB: {debts}")
     print(f"per server: {stored_bytes >> 20} MiB of tables, peak resident {read_peak_mebibytes(cluster)} MiB")
 
 
@@ -85,6 +96,7 @@ def main() -> None:
     parser.add_argument("--workload", default=REPOSITORY / "workloads/cold.json")
     parser.add_argument("--rate", type=int, default=10_000, help="operations per second and primary server")
     parser.add_argument("--duration", type=int, default=60, help="with 0, only the template is created")
+    parser.add_argument("--warmup", type=int, default=4, help="seconds at half the rate")
     parser.add_argument("--page-cache", action="store_true")
     parser.add_argument(
         "--template", type=Path, help="a directory that keeps the preloaded data for later runs"

@@ -1,0 +1,41 @@
+# I/O threads
+
+## Problem
+
+One thread did a server's system calls, TLS and decisions. With unpipelined TLS connections, each request cost it a read, a write and their
+encryption, about three times its execution, while the other cores idled. Handshakes waited in the same queue as established clients, so 8,000 of
+them delayed a write by 7 s.
+
+## Design
+
+The event loop still polls every socket. A *transfer* moves the stream of one connection to a thread for one read or write, in batches of 16.
+
+| Option | Result |
+|---|---|
+| A poll per thread | Not built. It would save about 2% of the loop, but the end of an input must precede later bytes of *other* connections, and that needs one order of events |
+| Fork and join in each turn | Not built. Execution and I/O then alternate, which limits four cores to about twice the rate (calculated) |
+| A lock per stream | Not built. A preempted handshake thread would block the loop |
+| Transfers that own the stream | Chosen. Finished reads are collected *before* the poll, so the order of an end and later bytes is exact |
+| Always use the threads | Not built. A hand-over costs two wake-ups. The loop makes the first 6 reads and writes of a turn itself, and runs waiting batches instead of sleeping |
+
+What the node knows about a socket needed three additions:
+
+- A turn without input no longer shows that the input of a freeze has been read. `Host::has_pending_input` does.
+- `has_unread_input` is true during a read. If that finds nothing, a pop of the proxy waits for the next frame.
+- Output in a transfer counts as undelivered, and a close waits for it.
+
+Handshakes use the same transfers, on threads with a nice value of 5. Connections that end get 12 reads per turn ahead of the others, instead of all at once.
+
+## Results
+
+RESULTS
+
+## Wrong guesses
+
+- The handshake threads used 1.9 ms per connection, and the guess was the kernel. The profile showed P-384: the TLS library prefers it to X25519.
+- The threshold began at 16 transfers per turn. At 50,000 ops/s per server, 4 lowered the p99 of reads / writes from 4.6 / 6.1 to 2.6 / 3.9 ms for a third of a core more, and
+  raised the saturation from 95,000 to 102,000 (one run each).
+
+## Not done
+
+Frames between servers are still written by the event loop, as are replies above 64 KiB. A few pipelined connections never reach the threshold, so they gain nothing.
