@@ -54,6 +54,8 @@ Each file records one design decision: the problem, the options with their figur
 - [Compaction debt and write overload](compaction-debt.md)
 - [The object cache](object-cache.md)
 - [The cost of a load](cold-reads.md)
+- [Loads from the device](device-reads.md)
+- [I/O threads](io-threads.md)
 - [Loads without RocksDB's iterators](table-reader.md)
 - [Deleting many small hashes exceeded the memory limit](range-deletions.md)
 - [The share of the expiry sweep](expiry-sweep.md)

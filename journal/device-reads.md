@@ -27,4 +27,24 @@ No run here had enough data to exceed the former limit, so that gain is not meas
 
 ## Results
 
-RESULTS
+Measured on an idle machine, one run each, before reads executed on arrival. One primary serves `workloads/cold.json` with `direct-io` and 256 MiB, and 97% of the requests miss.
+A fully cached load of the same rate takes 28 µs of the loop, which is nearly always busy at this rate.
+
+| At 28,333 ops/s | Loop, µs per operation | Read threads | p99 of reads / writes, ms | Saturation, ops/s |
+|---|---|---|---|---|
+| 0.3.0 | 36 | 60 | 3.2 / 5.3 | 30,000 |
+| Only threads | 34 | 45 | 3.8 / 6.4 | 47,000 |
+| Up to 8 on the loop, two runs | 36, 35 | 25, 33 | **4.4 / 5.7, 6.2 / 8.3** | 48,000 |
+| Up to 32 on the loop | 36 | 3 | 5.7 / 6.7 | 51,000 |
+
+At saturation, a miss takes the read threads 34 µs instead of 51. The tail at a moderate rate is worse. The untested guess is that a batch waits for its slowest read, and that the loop has more to do.
+
+`peak-10x.json` on six servers with nine cores and 1 GiB each, from the page cache, misses the target of 500,000 ops/s, with all cores busy:
+
+| Loads per turn on the loop | Saturation, ops/s |
+|---|---|
+| 8 | 301,000 to 355,000 |
+| 32 | 174,000 to 207,000, with three times the compaction per operation, so the cause is uncertain |
+| 2 | 240,000 to 269,000 |
+
+With 8, an operation takes 18 µs of the loops, 6 of the read threads and 2.5 of compaction. The target allows 18 in total. The case of 16 GB per server has not run.

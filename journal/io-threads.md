@@ -3,7 +3,7 @@
 ## Problem
 
 One thread did a server's system calls, TLS and decisions. With unpipelined TLS connections, each request cost it a read, a write and their
-encryption, about three times its execution, while the other cores idled. Handshakes waited in the same queue as established clients, so 8,000 of
+encryption while the other cores idled. Handshakes waited in the same queue as established clients, so 8,000 of
 them delayed a write by 7 s.
 
 ## Design
@@ -12,7 +12,7 @@ The event loop still polls every socket. A *transfer* moves the stream of one co
 
 | Option | Result |
 |---|---|
-| A poll per thread | Not built. It would save about 2% of the loop, but the end of an input must precede later bytes of *other* connections, and that needs one order of events |
+| A poll per thread | Not built. It would save the loop little, and the end of an input must precede later bytes of *other* connections, and that needs one order of events |
 | Fork and join in each turn | Not built. Execution and I/O then alternate, which limits four cores to about twice the rate (calculated) |
 | A lock per stream | Not built. A preempted handshake thread would block the loop |
 | Transfers that own the stream | Chosen. Finished reads are collected *before* the poll, so the order of an end and later bytes is exact |
@@ -28,7 +28,21 @@ Handshakes use the same transfers, on threads with a nice value of 5. Connection
 
 ## Results
 
-RESULTS
+Measured with `benchmarks/server_cores.py` on an idle machine, one run each, before reads executed on arrival. Three servers have 1,000 unpipelined TLS connections each.
+
+| Variant | ops/s per server at saturation |
+|---|---|
+| 0.3.0, four cores | 31,700 |
+| Four cores, `io-threads` 0 | 31,900 |
+| Four cores, threshold 16 | 95,100, and 113,000 at a lower offered rate |
+| Four cores, threshold 4 | 101,600 |
+| Twelve servers on the same twelve cores, per four cores | 99,000 |
+| One core: 0.3.0, and now | 24,600 and 27,900 |
+
+Six servers that share nine cores gain nothing: 256,000 ops/s with the threads, and 264,000 without. The threshold of 6 lies between the measured ones.
+
+Beside 8,000 handshakes, the slowest write of an established client took 6,964 ms before, and 6, 12 and 17 ms afterwards; the last run had a profiler. With all nodes on one core it took 7 and 15 ms.
+These runs predate X25519, whose own gain is not measured.
 
 ## Wrong guesses
 
