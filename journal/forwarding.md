@@ -43,8 +43,8 @@ The first rule guessed from sizes: a burst of several requests and 512 bytes mig
 | **redis-rs: hold until the client is silent** | Chosen. One delay of 250 ms at a stop, and one `TIMEDOUT` where forwarding is impossible |
 | **redis-py: refuse until it repeats a request alone** | Chosen. One more `TRYAGAIN`, which it repeats at once |
 
-Both rules need the library's name, because equal bytes call for opposite replies to ioredis and redis-py. The size heuristic was deleted at first, and a review
-restored it for other names and for clients without one.
+Both rules need the library's name, because equal bytes call for opposite replies to ioredis and redis-py. The size heuristic is deleted. That was a mistake:
+it also protected clients without a name, which is now a known issue. The hold also never ends a run if `--reply-timeout` is shorter than it.
 A held request at first got `TIMEDOUT` instead of `TRYAGAIN`, because a write waited behind it; the library workload under drains found that.
 
 ## What went wrong

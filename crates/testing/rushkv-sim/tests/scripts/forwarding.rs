@@ -524,6 +524,45 @@ fn execute_long_burst(script: &mut Script, session: ConnectionId, command: &str)
     replies
 }
 
+#[test]
+#[should_panic(expected = r#"left: ["MOVED", "MOVED"]"#)]
+fn known_issue_unnamed_request_that_cannot_be_forwarded_fails_once_behind_a_burst_that_can_have_filled_a_segment()
+ {
+    for (has_upgrade, command) in [(true, "SET {a} 2"), (false, "BLPOP {a}:absent 0")] {
+        let mut script = Script::start_cluster(1, |plan| {
+            (plan.topology.server_count, plan.has_upgrade) = (4, has_upgrade)
+        });
+        let session = script.open_session(script.get_primary());
+        assert_eq!(execute_long_burst(&mut script, session, "SET {a} 1"), ["OK"]);
+        drain_primary(&mut script, 3_000);
+        script.run_for(600);
+        assert_eq!(
+            [(); 2].map(|()| execute_long_burst(&mut script, session, command).concat()),
+            ["TIMEDOUT", "MOVED"]
+        );
+    }
+}
+
+#[test]
+#[should_panic(expected = r#"left: ["OK", "OK"]"#)]
+fn known_issue_unnamed_client_is_refused_once_behind_a_redirected_burst_that_can_have_filled_a_segment() {
+    run_script(|script| {
+        let [primary, backups @ ..] = script.get_members();
+        let sessions = backups.map(|backup| script.open_session(backup));
+        for session in sessions {
+            assert_eq!(script.execute_in_session(session, "GET {a}"), "MOVED");
+            assert_eq!(execute_long_burst(script, session, "SET {a} 1"), ["MOVED"]);
+        }
+        script.inject_fault(&[primary], CRASH, 5_000);
+        script.run_for(3_000);
+        let session = sessions[usize::from(script.get_primary() == backups[1])];
+        assert_eq!(
+            [(); 2].map(|()| execute_long_burst(script, session, "SET {a} 2").concat()),
+            ["TRYAGAIN", "OK"]
+        );
+    });
+}
+
 /// Returns a session of redis-rs at the primary, whose latest request has set `{a}` to 1.
 fn start_written_run(script: &mut Script) -> ConnectionId {
     let session = script.open_library_session(script.get_primary(), "redis-rs");
