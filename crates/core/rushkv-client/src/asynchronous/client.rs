@@ -217,7 +217,7 @@ impl WriteGuard<'_> {
         self.driver.update_core(|core, _| {
             core.abandon_write(id);
             let result = self.call.receiver.try_recv().ok()?;
-            let reply = self.pop_source.zip(result.as_ref().ok());
+            let reply = self.pop_source.filter(|_| core.may_withhold_items()).zip(result.as_ref().ok());
             let Some(item_return) = reply.and_then(|(source, reply)| {
                 source.build_return(&reply.bytes, rushkv_types::Version(reply.version))
             }) else {

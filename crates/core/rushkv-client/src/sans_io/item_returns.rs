@@ -4,7 +4,7 @@
 
 use rushkv_commands::{ItemReturn, PopSource};
 use rushkv_resp::native::Envelope;
-use rushkv_types::{Instant, Version};
+use rushkv_types::{FeatureVersion, Instant, Version};
 
 use super::calls::{CallIndex, Owner};
 use super::{CallResult, ClientCore, Request, WriteId};
@@ -25,6 +25,12 @@ impl<Token> ClientCore<Token> {
         if let Some(index) = self.find_write(id) {
             self.calls.get_call_mut(index).pop_source = Some(source);
         }
+    }
+
+    /// Returns whether the reply to an abandoned pop may be replaced by the return of its items. Before the upgrade is
+    /// finalized, the primary may run release 0.3.0, which refuses a return.
+    pub fn may_withhold_items(&self) -> bool {
+        self.get_feature_version() >= FeatureVersion::V1
     }
 
     /// Executes `item_return` exactly once, and before any later call of its slot. The routes must be known.

@@ -564,7 +564,10 @@ impl<Token> ClientCore<Token> {
         complete: &mut impl FnMut(Token, CallResult<'_>),
     ) {
         let call = self.calls.get_call(index);
-        if call.is_abandoned && self.return_popped_items(call.pop_source, &result) {
+        if call.is_abandoned
+            && self.may_withhold_items()
+            && self.return_popped_items(call.pop_source, &result)
+        {
             result = Err(CallError::Uncertain(Cause::Abandoned));
         } else if self.calls.is_return(index) {
             self.finish_return(index, &result);

@@ -136,6 +136,7 @@ fn parse_target(commands: &[u8]) -> (usize, Option<&[u8]>) {
 pub struct Cluster {
     pub client: ClientCore<usize>,
     pub now: Instant,
+    pub feature_version: FeatureVersion,
     pub network: Network,
     pub servers: Vec<Server>,
     pub partitions: Vec<Partition>,
@@ -154,6 +155,7 @@ impl Cluster {
         Self {
             client: ClientCore::new(settings, seed),
             now: Instant::ZERO,
+            feature_version: FeatureVersion::LATEST,
             network: Network { max_chunk_bytes: usize::MAX, ..Default::default() },
             servers: vec![Server { routes, ..Default::default() }; SERVER_COUNT],
             partitions: (0..SERVER_COUNT).map(create_partition).collect(),
@@ -276,7 +278,7 @@ impl Cluster {
             match frame {
                 ClientFrame::Call(call) => self.execute_call(server_index, call, &mut output),
                 ClientFrame::Shed(_) => {}
-                ClientFrame::Ping => native::write_pong(&mut output, wall_time, FeatureVersion::LATEST),
+                ClientFrame::Ping => native::write_pong(&mut output, wall_time, self.feature_version),
                 ClientFrame::Subscribe | ClientFrame::SubscribeMembers => {
                     connection.is_subscribed = true;
                     output.extend(encode_routes(&self.servers[server_index]));

@@ -4,7 +4,7 @@ use rushkv_client::{CallError, FenceTable, Request};
 use rushkv_commands::PopSource;
 use rushkv_resp::encode_request;
 use rushkv_resp::native::{Batch, DOUBTFUL_EXPIRY_REASON};
-use rushkv_types::{Duration, compute_slot, get_partition};
+use rushkv_types::{Duration, FeatureVersion, compute_slot, get_partition};
 
 use crate::cluster::{Cluster, PARTITION_COUNT};
 
@@ -92,5 +92,34 @@ fn items_of_an_uncertain_pop_are_returned_once_if_its_fence_shows_that_it_was_ex
         let mut item_return = Vec::new();
         encode_request(&mut item_return, &["RKV.RETURN", "a", "101", "LPUSH", "a", "item"]);
         assert_eq!(cluster.partitions[partition].log, vec![item_return; usize::from(is_executed)]);
+    }
+}
+
+#[test]
+fn abandoned_pop_keeps_its_reply_until_the_upgrade_is_finalized() {
+    for version in [FeatureVersion::V0, FeatureVersion::V1] {
+        let mut cluster = Cluster { feature_version: version, ..Cluster::new(1, |_| {}) };
+        (0..PARTITION_COUNT).for_each(|partition| _ = cluster.submit_call(partition, false));
+        cluster.advance_time(100);
+        let (slot, mut commands) = (compute_slot(b"a"), Vec::new());
+        let partition = get_partition(slot, PARTITION_COUNT).to_index();
+        // The model has no lists. The strings in this reply are those of a pop.
+        encode_request(&mut commands, &["MSET", "{a}:key", "a", "{a}:value", "item"]);
+        encode_request(&mut commands, &["MGET", "{a}:key", "{a}:value"]);
+        cluster.partitions[partition].store.version = rushkv_types::Version(100);
+        let batch = Some(Batch { max_reply_bytes: 1_000, predecessor: None });
+        let request = Request { slot, is_write: true, batch, commands: &commands, ..Request::default() };
+        let pop = cluster.results.len();
+        cluster.results.push(None);
+        cluster.servers[partition].is_frozen = true;
+        let id = cluster.client.submit_abandonable_call(cluster.now, request, pop).unwrap().unwrap();
+        cluster.client.mark_pop(id, PopSource::ListHead);
+        cluster.advance_time(2);
+        cluster.client.abandon_write(id);
+        cluster.servers[partition].is_frozen = false;
+        cluster.advance_time(100);
+        let is_delivered = matches!(cluster.results[pop], Some(Ok(_)));
+        let expected = if version == FeatureVersion::V0 { (true, 0) } else { (false, 1) };
+        assert_eq!((is_delivered, cluster.partitions[partition].log.len()), expected, "{version:?}");
     }
 }

@@ -355,28 +355,39 @@ fn deletion_and_deadline_of_an_emptied_list_survive_a_change_of_primary() {
     }
 }
 
-/// The primary hears nobody. Its pop commits at its successor if the entry has reached the backups.
+/// Abandons a pop while the primary hears nobody for `outage_ms`. The pop commits at its successor if the entry is sent.
+fn check_return_after_isolation(mut script: Script, outage_ms: u64, is_entry_sent: bool) {
+    let [primary, first, second] = script.get_members();
+    let session = script.open_session(primary);
+    script.send_lines(session, "RPUSH {q} a b c\nBLPOP {q} 0");
+    _ = [(); 2].map(|()| script.read_session_text(session));
+    let others = [&MANAGERS[..], &[first, second]].concat();
+    script.impair_link(&others, &[primary], LinkEffect::Drop, outage_ms);
+    if !is_entry_sent {
+        script.impair_link(&[primary], &others, LinkEffect::Drop, outage_ms);
+    }
+    script.run_for(1);
+    script.send_lines(session, "BLPOP {q} 0");
+    script.run_for(5);
+    script.simulation.world.shut_down_client_output(session);
+    script.run_load(outage_ms + 15_000);
+    let session = script.open_session(script.get_primary());
+    let items = script.execute_in_session(session, "LRANGE {q} 0 -1");
+    assert!(items != r#"["c"]"#, "the item is lost after {outage_ms} ms");
+    assert_eq!(items, r#"["b","c"]"#, "{outage_ms} ms");
+}
+
 #[test]
 fn element_returns_once_after_its_primary_is_replaced() {
     for (outage_ms, is_entry_sent) in
         [(800, true), (3_000, true), (12_000, true), (40_000, true), (40_000, false)]
     {
-        let mut script = Script::start_cluster(1, |_| {});
-        let [primary, first, second] = script.get_members();
-        let session = script.open_session(primary);
-        script.send_lines(session, "RPUSH {q} a b c\nBLPOP {q} 0");
-        _ = [(); 2].map(|()| script.read_session_text(session));
-        let others = [&MANAGERS[..], &[first, second]].concat();
-        script.impair_link(&others, &[primary], LinkEffect::Drop, outage_ms);
-        if !is_entry_sent {
-            script.impair_link(&[primary], &others, LinkEffect::Drop, outage_ms);
-        }
-        script.run_for(1);
-        script.send_lines(session, "BLPOP {q} 0");
-        script.run_for(5);
-        script.simulation.world.shut_down_client_output(session);
-        script.run_load(outage_ms + 15_000);
-        let session = script.open_session(script.get_primary());
-        assert_eq!(script.execute_in_session(session, "LRANGE {q} 0 -1"), r#"["b","c"]"#, "{outage_ms} ms");
+        check_return_after_isolation(Script::start_cluster(1, |_| {}), outage_ms, is_entry_sent);
     }
+}
+
+#[test]
+#[should_panic(expected = "the item is lost")]
+fn known_issue_element_is_lost_with_its_primary_before_the_upgrade_is_finalized() {
+    check_return_after_isolation(Script::start_cluster(1, |plan| plan.has_upgrade = true), 12_000, true);
 }
