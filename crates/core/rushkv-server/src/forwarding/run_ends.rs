@@ -31,6 +31,8 @@ impl Server {
         &RequestHeader { origin, partition, received_at, .. }: &RequestHeader,
         position: PipelinePosition,
     ) -> ControlFlow<Option<Wait>> {
+        // Requests that time out one by one would neither end the run nor refuse it, and so would wait without end.
+        let may_hold = self.settings.reply_timeout > MAX_HOLD_DURATION;
         let Some(connection) = self.clients.modify_connection(origin.connection) else { return Continue(()) };
         let has_input = connection.has_backlog
             || !connection.input.is_empty()
@@ -45,7 +47,7 @@ impl Server {
                 pipelines.end_run();
                 return Continue(());
             }
-            if self.now - received_at < MAX_HOLD_DURATION {
+            if may_hold && self.now - received_at < MAX_HOLD_DURATION {
                 return Break(Some(self.forwarding.begin_wait(partition)));
             }
             pipelines.refuse_run(self.now);
