@@ -18,6 +18,7 @@ mod fences;
 mod flow_control;
 mod forwarding;
 mod harness;
+mod held_reads;
 mod histories;
 mod isolation;
 mod large_writes;

@@ -1,0 +1,35 @@
+//! Reads that execute before their confirmation, and are recalled.
+
+use rushkv_sim::driver::LinkEffect;
+use rushkv_sim::plan::FaultKind;
+
+use crate::harness::{MANAGERS, run_script};
+
+#[test]
+fn recalled_reads_precede_the_later_write_of_their_pipeline() {
+    run_script(|script| {
+        let [primary, first, second] = script.get_members();
+        let session = script.open_session(primary);
+        assert_eq!(script.execute_in_session(session, "INCR {held}"), "1");
+        script.inject_fault(&[&MANAGERS[..], &[first, second]].concat(), FaultKind::Freeze, 300);
+        script.send_lines(session, "GET {held}\nGET {held}\nINCR {held}\nGET {held}");
+        script.wait_for_probe("server_held_read_recalled");
+        assert_eq!([(); 4].map(|()| script.read_session_text(session)), ["1", "1", "2", "2"]);
+    });
+}
+
+#[test]
+fn held_reply_shows_no_key_that_has_expired_during_a_stop_of_both_clocks() {
+    run_script(|script| {
+        let [primary, first, second] = script.get_members();
+        let session = script.open_session(primary);
+        assert_eq!(script.execute_in_session(session, "SET {held} 1 PX 1000"), "OK");
+        script.inject_fault(&MANAGERS, FaultKind::Freeze, 3_000);
+        // The read precedes the frames that show the stop.
+        script.impair_link(&[first, second], &[primary], LinkEffect::Hold, 2_005);
+        script.inject_fault(&[primary], FaultKind::Suspend, 2_000);
+        script.run_for(100);
+        script.simulation.world.clocks[primary].wall_offset_ms -= 2_000;
+        assert_eq!(script.execute_in_session(session, "GET {held}"), "null");
+    });
+}
