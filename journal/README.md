@@ -55,6 +55,7 @@ Each file records one design decision: the problem, the options with their figur
 - [The object cache](object-cache.md)
 - [The cost of a load](cold-reads.md)
 - [Loads from the device](device-reads.md)
+- [Executing a read on arrival](held-reads.md)
 - [I/O threads](io-threads.md)
 - [Loads without RocksDB's iterators](table-reader.md)
 - [Deleting many small hashes exceeded the memory limit](range-deletions.md)
