@@ -389,9 +389,9 @@ fn uncertain_forwarded_write_does_not_take_effect_after_a_later_direct_command()
                     .run_until(script.simulation.world.now + delay_start_us * MICROSECOND)
                     .unwrap();
                 script.impair_link(&link[..1], &link[1..], LinkEffect::Hold, 3_000);
-                // The close of the tunnel is lost.
+                // The close of the tunnel is lost. This rule must end before the delayed frames arrive, or it drops them too.
                 script.run_for(100);
-                script.impair_link(&link[..1], &link[1..], LinkEffect::Drop, 3_200);
+                script.impair_link(&link[..1], &link[1..], LinkEffect::Drop, 2_899);
                 script.read_session_text(session);
                 script.read_session_text(session);
                 script.execute_in_session(direct_session, command);
