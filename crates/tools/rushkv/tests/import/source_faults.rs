@@ -126,9 +126,11 @@ fn copies_large_keys_after_small_ones_without_an_eviction() {
     let (cluster, source) = (TestCluster::start(3), start_limited_source(script, 12 << 20));
     let importer = start_import(&cluster, &source);
     // Copies of small keys raise the number of keys that the import takes at once.
-    source.run_script("EVAL \"for i = 1, 2000 do redis.call('SETBIT', 'small:' .. i, 7, 1) end\" 0");
+    source.run_script("EVAL \"for i = 1, 2000 do redis.call('PFADD', 'small:' .. i, 'a') end\" 0");
     importer.wait_for_output("2000 keys copied");
-    source.run_script("EVAL \"for i = 1, 100 do redis.call('SETBIT', 'large:' .. i, 7, 1) end\" 0");
+    // The import cannot replay MOVE, so it copies each key again.
+    let move_keys = |database| format!("for i = 1, 100 do redis.call('MOVE', 'large:' .. i, {database}) end");
+    source.run_script(&format!("EVAL \"{} redis.call('SELECT', 1) {}\" 0", move_keys(1), move_keys(0)));
     importer.send_signal(SIGINT);
     importer.assert_exit(0, &["a source of 2101 keys"]);
     assert_eq!(read_statistic(&source, "evicted_keys"), 0);
