@@ -33,6 +33,9 @@ Each file records one design decision: the problem, the options with their figur
 - [Isolation between clients](client-isolation.md)
 - [Request scheduling in the server](request-scheduling.md)
 - [Long requests](long-requests.md)
+- [Probes follow the traffic](probes.md)
+- [Slow servers lose their roles](slow-servers.md)
+- [Admission by queue delay](admission.md)
 
 ## Managers and placement
 
@@ -44,6 +47,8 @@ Each file records one design decision: the problem, the options with their figur
 - [Placement groups](placement-groups.md)
 - [The pace of copies and role swaps](copy-pacing.md)
 - [The copy pipeline](copy-pipeline.md)
+- [Distribution of the map](map-distribution.md)
+- [The removal of a manager is announced first](removal-announcement.md)
 
 ## Storage
 
@@ -54,9 +59,6 @@ Each file records one design decision: the problem, the options with their figur
 - [Compaction debt and write overload](compaction-debt.md)
 - [The object cache](object-cache.md)
 - [The cost of a load](cold-reads.md)
-- [Loads from the device](device-reads.md)
-- [Executing a read on arrival](held-reads.md)
-- [I/O threads](io-threads.md)
 - [Loads without RocksDB's iterators](table-reader.md)
 - [Deleting many small hashes exceeded the memory limit](range-deletions.md)
 - [The share of the expiry sweep](expiry-sweep.md)
@@ -79,6 +81,9 @@ Each file records one design decision: the problem, the options with their figur
 - [The cost of the fixes from 5cd07a2 to 45209df](cost-of-the-last-fixes.md)
 - [The cost of the fixes from 7235ef7 to 5cd07a2](cost-of-the-later-fixes.md)
 - [Running on separate machines](fleet.md)
+- [Executing a read on arrival](held-reads.md)
+- [I/O threads](io-threads.md)
+- [Loads from the device](device-reads.md)
 
 ## Commands and clients
 
@@ -99,6 +104,11 @@ Each file records one design decision: the problem, the options with their figur
 - [A scan, count or flush is complete, or it fails](complete-scans.md)
 - [The health in `CLUSTER` replies](cluster-status.md)
 - [Showing backups to Redis clients](stock-backup-reads.md)
+- [Streams](streams.md)
+- [Deadlines of hash fields](field-expiry.md)
+- [Scripts that declare no key](keyless-scripts.md)
+- [Counts and ranks of large sorted sets](range-counts.md)
+- [Whether a popped item may return](returned-items.md)
 
 ## Operations
 
@@ -106,6 +116,8 @@ Each file records one design decision: the problem, the options with their figur
 - [Import from Redis, `DUMP` and `RESTORE`](import.md)
 - [Monitoring](monitoring.md)
 - [Names and credentials that fail late](name-resolution.md)
+- [Change feed](change-feed.md)
+- [Continuous backup and restore to a point in time](continuous-backup.md)
 
 ## Structure and tests
 
