@@ -459,7 +459,7 @@ faults, but include the loss of all managers, and of two members for 12 s.
 | 270 s of the default episodes | ec26bd6 | 282 | 315,882 | 4.1 s | 0 |
 | 270 s of log replicas, restarts and rebuilds of the managers | ec26bd6 | 185 | 295,255 | 2.3 s | 0 |
 | 270 s with `--lease-period 0`, and stops of both clocks | ec26bd6 | 336 | 232,515 | 2.2 s | 0 |
-| 235 s on 7 servers and 3 managers on separate machines: 15 power losses, 6 of them of all nodes; 5 network splits; a freeze | be0d78e | 21 | 483,680 | **12.0 s** | 8 late requests, from [one split](../docs/testing.md#known-failures) |
+| 235 s on 7 servers and 3 managers on separate machines: 15 power losses, 6 of them of all nodes; 5 network splits; a freeze | be0d78e | 21 | 483,680 | **12.0 s** | 8 late requests, from [one split](../docs/design/testing.md#known-failures) |
 
 These trials isolate a primary, and read from it as soon as its successor has acknowledged a write.
 
@@ -469,7 +469,7 @@ These trials isolate a primary, and read from it as soon as its successor has ac
 | Has a monotonic clock that is 10% slow, while the others are 10% fast | 20 | 0 |
 | Pauses, and its monotonic clock stops | 20 | 0 |
 | Pauses, and both its clocks stop, with `--lease-period 0` | 20 | 0 |
-| The same with the default lease, which is [outside the assumptions](../docs/replication.md#stopped-clocks) | 10 | **39 of 39** |
+| The same with the default lease, which is [outside the assumptions](../docs/design/replication.md#stopped-clocks) | 10 | **39 of 39** |
 
 ## Audit of reads at backups
 
@@ -560,7 +560,7 @@ The busy machine took up to 0.8 s per seed, so no bug got the 3,000 seeds that w
 
 | Change | Verdict |
 |---|---|
-| 852d795, `max_expiry_delay` | Weaker than `docs/clocks.md`: after a stop, any key of the run could be late by its length. The delay now ends 1 s after the last stop. 500 seeds with suspensions and 2,000 others pass |
+| 852d795, `max_expiry_delay` | Weaker than `docs/reference/clocks.md`: after a stop, any key of the run could be late by its length. The delay now ends 1 s after the last stop. 500 seeds with suspensions and 2,000 others pass |
 | 1c4f3e1, large writes counted by version | As strict, by reading, and stricter for the first small write |
 | 174406a, counters without `admin status` | The same counters and limits, by reading. No scenario now sends `admin status` to an overloaded server |
 | The lease of a suspended machine is judged at its resumption | As strict, by reading. The machine takes no turn before then, and another check judges every read that it answers |

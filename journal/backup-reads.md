@@ -1,7 +1,7 @@
 # Reads at backups
 
 **Problem.** Reads are 82% of the traffic, and each depended on one machine. A frozen primary held all of them for 50 ms, a frozen backup
-held them once the lease had lapsed, and a successor started with an empty cache. docs/backup-reads.md has the rules.
+held them once the lease had lapsed, and a successor started with an empty cache. docs/design/backup-reads.md has the rules.
 
 Real-process figures are measured on 9 reserved cores of a 32-core virtual machine whose other cores had a load average of 40 to 100. Without
 a fault, the longest read of a trial took 9 to 16 ms there at 100,000 ops/s, so only large differences mean anything.

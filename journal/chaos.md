@@ -68,7 +68,7 @@ All used `--rate 3000` on eight cores of a busy machine. The last shared them wi
 
 ## Results with short leases
 
-Measured with default settings on 6 cores of a busy machine, with data in memory-backed files. The [independent audit](../docs/testing.md#independent-audit)
+Measured with default settings on 6 cores of a busy machine, with data in memory-backed files. The [independent audit](../docs/design/testing.md#independent-audit)
 has its own results, and describes the faults of the second run.
 
 | Command | Commit | Faults | Requests | Longest outage | Violations |

@@ -66,7 +66,7 @@ Only Valkey 9.1.0 was available, so wrong guesses below may be differences betwe
 
 ## Speed
 
-`docs/commands.md` has the figures: 0.2 to 0.6 µs for a request of the main workload, against a budget of 10 µs.
+`docs/reference/commands.md` has the figures: 0.2 to 0.6 µs for a request of the main workload, against a budget of 10 µs.
 The profile is flat (copying 8%, the slot's CRC 8%, comparisons 6%, framing 5%, command lookup 5%), so handlers
 stay behind function pointers and `dyn View`, and framing and splitting stay two passes.
 

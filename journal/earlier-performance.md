@@ -1,7 +1,7 @@
 # The performance of earlier builds
 
 These figures precede [the table reader](table-reader.md), [reserved cores](core-reservation.md) and size-tiered compaction.
-The current ones are in [the manual](../docs/performance.md).
+The current ones are in [the manual](../docs/results/performance.md).
 
 All figures are measured, with validated replies, on a 32-vCPU AMD EPYC virtual machine with 125 GiB, loopback, and one disk
 with ext4 and no journal. Servers and managers share 9 cores, and the generator uses 7 others. The disk's interrupts, and with
@@ -57,7 +57,7 @@ The following sections were measured on earlier commits, with `loop-cpu` and `io
 | No stall from a huge delete, a trim or mass expiry | Slowest PING 0.7-4.0 | Met |
 | An idle server: under 1% of a core and 50 MB | 0.93-1.17% and 31 MB, with 12 servers (`benchmarks/idle_server.py`, commit 171f418) | **Missed** narrowly for CPU |
 | A redirect within 1 s of a restart | 53-71 ms, in the same runs | Met |
-| The outage targets at 70% of the rate | See [high load](../docs/outages.md) | **Missed** |
+| The outage targets at 70% of the rate | See [high load](../docs/results/outages.md) | **Missed** |
 | The proxy adds under 0.2 at p50 | 0.05-0.14 for reads at 5,000 ops/s (`benchmarks/proxy_latency.py`, commit e5b8fd4) | Met |
 
 ## The peak workload

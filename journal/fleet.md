@@ -2,7 +2,7 @@
 
 **Problem.** Everything had been tuned on one machine, where a round trip takes 0.07 ms and packets are free. The
 test machines have round trips of 2 ms and more, stall for 30-100 ms now and then, and pass every packet through a
-single-threaded tunnel. [docs/fleet.md](../docs/fleet.md) has the current figures. All figures here are measured, from
+single-threaded tunnel. [docs/results/fleet.md](../docs/results/fleet.md) has the current figures. All figures here are measured, from
 single runs, because the fleet is expensive; the builds also differ in unrelated changes. Only large effects are claimed.
 
 ## A stale read that was not ours
@@ -138,7 +138,7 @@ histories passed at 0.05.
 
 ## The third fleet run
 
-All runs used machines with 2 cores, one server each and 2,833 ops/s per server. [docs/fleet.md](../docs/fleet.md) has the figures of the second rehearsal and of the two large runs.
+All runs used machines with 2 cores, one server each and 2,833 ops/s per server. [docs/results/fleet.md](../docs/results/fleet.md) has the figures of the second rehearsal and of the two large runs.
 The large runs and the simulated ones are of commit 4691321; the others are of builds from the hour before it.
 
 ### 30 servers, with the final timeout rules
@@ -220,7 +220,7 @@ round trips and an fsync for a write. The target is a p99 within 1.25 times the 
 - A write waits for the slowest of three machines, while the floor uses one path. The floor also samples all machines
   equally, while the load favors those with hot keys.
 - The longest outage was 442 ms for reads and 798 ms for writes. The manager leader used 0.12 cores.
-- The [simulator](../docs/scenarios.md#calibration), fitted to earlier runs, underestimates the p99 of 300 servers by 26-30%.
+- The [simulator](../docs/results/scenarios.md#calibration), fitted to earlier runs, underestimates the p99 of 300 servers by 26-30%.
 
 ### Throughput per server
 

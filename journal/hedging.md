@@ -48,7 +48,7 @@ therefore only an option. It was tested, but not timed.
 
 ## Measurements
 
-`docs/backup-reads.md` has the figures from an idle machine. There, failing over sooner (`--lease-period 20 --min-eviction-timeout 12`, `--no-hedging`) compared as follows, with
+`docs/design/backup-reads.md` has the figures from an idle machine. There, failing over sooner (`--lease-period 20 --min-eviction-timeout 12`, `--no-hedging`) compared as follows, with
 data that fits in memory:
 
 | | Defaults | Sooner |

@@ -40,7 +40,7 @@ Halving its cost needs a delay of the probes, which every sequential client woul
 
 It shows a stop of both clocks of the primary before a deadline is computed. These replacements were considered, and none was built:
 
-| Design | Why it weakens the guarantees of `docs/clocks.md` |
+| Design | Why it weakens the guarantees of `docs/reference/clocks.md` |
 |---|---|
 | The backups refuse an entry whose time is behind | A backup that shared the stop accepts it, and one member can take over and commit it. The primary cannot drop it from its own log either |
 | The primary appends a correction before it replies | If it fails in between, its successor commits the short TTL, and a retry is acknowledged |

@@ -69,7 +69,7 @@ a `SHUTDOWN` of the source by `shutdown-timeout` (from Valkey's documentation; n
 
 ## Speed
 
-Measured on a shared 32-core machine with a load average of 42 to 62; `docs/migration.md` has the ranges.
+Measured on a shared 32-core machine with a load average of 42 to 62; `docs/guide/migration.md` has the ranges.
 
 The keys of a file are in random slots, and a batch holds one slot. The importer therefore queues 262,144 commands before it sends any, which
 gives 16 per batch. Collections travel in commands of 512 members, so their size is not limited by that of a request.

@@ -2,7 +2,7 @@
 
 **Problem.** Seventeen functions of Valkey's Lua libraries were `nil`, so that scripts could test for them. A heuristic on the text of errors then decided whether a
 later `nil` came from one. A script that passed such a function as an optional argument got the default, without an error
-([history](bug-N3-r-commands-1-feature-test-refuses-script.md)).
+([history](bugs/N3-r-commands-1-feature-test-refuses-script.md)).
 
 | Option | Result |
 |---|---|

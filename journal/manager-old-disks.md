@@ -55,7 +55,7 @@ The cluster simulator found all three.
 
 ## A survivor that no server lists
 
-Following `docs/operations.md` in order on real processes, a manager was replaced at a new address and then three of five were
+Following `docs/operations/procedures.md` in order on real processes, a manager was replaced at a new address and then three of five were
 destroyed. `admin recover --managers` timed out. Only the survivor with the most recent log rebuilds the group, but servers send to
 the addresses that they were started with, and managers forwarded only to a leader.
 

@@ -1,7 +1,7 @@
 # Short leases on real machines
 
 **Problem.** The fence rule, short leases and log replicas had run only in the simulator, where a frozen primary cost 48 ms. All figures here
-are measured, and are the longest request in milliseconds unless they say otherwise. docs/outages.md has the method and the current tables.
+are measured, and are the longest request in milliseconds unless they say otherwise. docs/results/outages.md has the method and the current tables.
 
 | Build | Content |
 |---|---|

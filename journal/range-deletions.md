@@ -3,7 +3,7 @@
 **Problem.** Three servers with `--memory 512MiB` held 2.5 million hashes of 8 fields. Deleting 90% of them raised the resident size to 1,054, 1,076 and
 792 MiB (measured, one run of 0.3.0; a tester, a model, saw the same and stalls of up to 22 s with `EXPIRE`).
 
-**Cause.** A checkpoint had a fixed 8 MiB for the point deletions of cleared collections ([why](bug-H1-tombstones-on-full-disks.md)). Each further collection became a range
+**Cause.** A checkpoint had a fixed 8 MiB for the point deletions of cleared collections ([why](bugs/H1-tombstones-on-full-disks.md)). Each further collection became a range
 deletion, however small. RocksDB and the table reader keep each in memory until a compaction drops it: about 280 bytes, inferred from the totals.
 
 | Option | Result |

@@ -54,7 +54,7 @@ two processes.
 
 ## Speed
 
-`docs/commands.md` has the figures. Loops and scripts with many writes run at about Valkey's speed. Whatever passes many values between Lua and Rust
+`docs/reference/commands.md` has the figures. Loops and scripts with many writes run at about Valkey's speed. Whatever passes many values between Lua and Rust
 is three to eight times slower: JSON, long replies and pattern checks. The profile is flat, and its top is the binding's references and
 protected calls. Closing that gap needs the raw API, and was not tried.
 

@@ -87,7 +87,7 @@ Seeds 5,000,000 to 5,099,999 had eight failures, none of them a wrong answer or 
 | 5083793 | The delayed registration of a wiped store replaced its successor, which had registered but not yet sent a heartbeat | Fixed: a registration counts as activity (`delayed_registration_replaces_a_new_store`) |
 | 5036312 | A learner's disk stalled during a checkpoint. It logged nothing, so it counted as fit, and no other target was added | Fixed: an overdue checkpoint causes a log write (`stalled_learner_with_an_idle_log`) |
 | 5091544 | The simulated stream delivered bytes that a client wrote after a reset, behind the gap. The server rightly refused them | Simulator fixed: TCP delivers nothing after a gap (`bytes_delivered_after_a_reset`) |
-| 5028819, 5099104, 5074231, 5088299, 5035814 | A primary or a manager leader that loses 45 to 81% of its frames, or a disk at 303 ms per operation, keeps its role | Open; see `docs/testing.md`. Counting lost frames would recognize only the first. A detector based on late answers would cover real congestion too, but could mark a whole congested fleet as unfit, so it needs a fleet run |
+| 5028819, 5099104, 5074231, 5088299, 5035814 | A primary or a manager leader that loses 45 to 81% of its frames, or a disk at 303 ms per operation, keeps its role | Open; see `docs/design/testing.md`. Counting lost frames would recognize only the first. A detector based on late answers would cover real congestion too, but could mark a whole congested fleet as unfit, so it needs a fleet run |
 
 After those fixes, seeds 7,000,000 to 7,099,999 had one failure: in 7061558 a primary whose disk takes 362 ms per operation
 misses the deadline. It was shrunk but not diagnosed further.

@@ -39,7 +39,7 @@ class Operation:
     error: str = ""
     # The id of the pipeline, if any. The history lists the operations of a pipeline in request order.
     pipeline: str = ""
-    # Whether it is a long request by the definition of docs/storage.md.
+    # Whether it is a long request by the definition of docs/design/storage.md.
     is_long: bool = False
 
 

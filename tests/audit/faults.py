@@ -177,7 +177,7 @@ class FaultInjector:
             self.cancel_drain(node)
 
     def upgrade_nodes(self, count: int) -> None:
-        """Upgrades the next `count` nodes as docs/operations.md describes."""
+        """Upgrades the next `count` nodes as docs/operations/procedures.md describes."""
         nodes = self.cluster.managers + self.cluster.servers
         for node in [each for each in nodes if each.command[0] != os.environ["RUSHKV_UPGRADE"]][:count]:
             node.command[0] = os.environ["RUSHKV_UPGRADE"]

@@ -1,4 +1,4 @@
-"""Episodes that follow the procedures for managers in docs/operations.md."""
+"""Episodes that follow the procedures for managers in docs/operations/procedures.md."""
 
 import shutil
 import time

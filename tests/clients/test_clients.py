@@ -1,4 +1,4 @@
-"""Runs stock Redis Cluster clients, with TLS and the settings of docs/clients.md, while servers fail.
+"""Runs stock Redis Cluster clients, with TLS and the settings of docs/guide/clients.md, while servers fail.
 
 Each library has a program whose arguments are the servers' addresses and a credentials directory. It checks
 the common commands, and prints `ready`. Then, for each input line `KEY REQUEST_ID`, it increments the key

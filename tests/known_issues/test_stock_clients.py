@@ -32,7 +32,7 @@ def retry_request(send_request: Callable[[], Any]) -> Any:
 
 
 def connect_client(cluster: DevCluster) -> RedisCluster:
-    """Returns a client with the settings of docs/clients.md."""
+    """Returns a client with the settings of docs/guide/clients.md."""
     seeds = [server.address.split(":") for server in cluster.servers]
     return RedisCluster(
         startup_nodes=[ClusterNode(host, int(port)) for host, port in seeds],

@@ -70,7 +70,12 @@ class ClusterTest(unittest.TestCase):
         exported_names = {series.partition("{")[0] for series in metrics}
         used_names = re.findall(r"rushkv_(\w+)", RULES_PATH.read_text() + " ".join(list_dashboard_queries()))
         self.assertEqual(set(used_names) - exported_names, set())
-        section = (REPOSITORY / "docs/monitoring.md").read_text().split("## Metrics")[1].split("\n## ")[0]
+        section = (
+            (REPOSITORY / "docs/operations/monitoring.md")
+            .read_text()
+            .split("## Metrics")[1]
+            .split("\n## ")[0]
+        )
         first_cells = " ".join(re.findall(r"^\| (`.*?) \|", section, re.MULTILINE))
         family_names = {name.removesuffix("_count") for name in exported_names} | {"events_total"}
         self.assertEqual(set(re.findall(r"`(\w+)", first_cells)) - family_names, set())

@@ -132,9 +132,11 @@ class RulesTest(unittest.TestCase):
         self.assertEqual({f"RushKV{name}" for case in CASES for name in case[2].split()}, set(ALERT_NAMES))
 
     def test_each_alert_links_to_its_runbook_entry(self) -> None:
-        headings = re.findall(r"^## (\w+)$", (REPOSITORY / "docs/alerts.md").read_text(), re.MULTILINE)
+        headings = re.findall(
+            r"^## (\w+)$", (REPOSITORY / "docs/operations/alerts.md").read_text(), re.MULTILINE
+        )
         self.assertEqual(headings, ALERT_NAMES)
-        anchors = re.findall(r"runbook: docs/alerts.md#(\w+)", RULES_PATH.read_text())
+        anchors = re.findall(r"runbook: docs/operations/alerts.md#(\w+)", RULES_PATH.read_text())
         self.assertEqual(anchors, [name.lower() for name in ALERT_NAMES])
 
     def test_example_nodes_listen_where_prometheus_scrapes(self) -> None:

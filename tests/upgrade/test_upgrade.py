@@ -47,7 +47,7 @@ class UpgradeTest(unittest.TestCase):
     def restart_nodes(
         self, nodes: list[Node], executable: str, number: signal.Signals = signal.SIGTERM
     ) -> None:
-        """Follows the procedure in docs/operations.md."""
+        """Follows the procedure in docs/operations/procedures.md."""
         for node in nodes:
             node.command[0] = executable
             node.stop_process(number)

@@ -1,4 +1,4 @@
-// A connected node-redis client with the settings of docs/clients.md.
+// A connected node-redis client with the settings of docs/guide/clients.md.
 
 import { createCluster } from 'redis';
 import { ca, password, seeds, username, usesReplicas } from './common.mjs';

@@ -8,7 +8,7 @@
 //!   A majority that jumps away from it may be wrong, so it widens the interval at first, and moves it only later.
 //!
 //! A key has expired if its deadline precedes the interval, and is alive if its deadline follows it. Otherwise the request
-//! waits, and then fails. See `docs/clocks.md` for the guarantees, and `journal/doubtful-expiry.md` for the alternatives.
+//! waits, and then fails. See `docs/reference/clocks.md` for the guarantees, and `journal/doubtful-expiry.md` for the alternatives.
 
 mod agreed_time;
 mod local_clock;

@@ -99,7 +99,7 @@ impl ServerSettings {
     }
 
     /// Divides the resident memory of the process, `memory_bytes`, among the object cache, the in-memory log and
-    /// the client buffers. Returns the share of the engine's block cache. `docs/storage.md` explains the shares.
+    /// the client buffers. Returns the share of the engine's block cache. `docs/design/storage.md` explains the shares.
     pub fn set_memory_budget(&mut self, memory_bytes: usize) -> usize {
         let share = memory_bytes.saturating_sub(FIXED_MEMORY_BYTES) / 64;
         self.store.memory_bytes = 40 * share;

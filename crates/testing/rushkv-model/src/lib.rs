@@ -1,7 +1,7 @@
 //! An exhaustive model of the rules in `rushkv-replication/src/protocol` and of the manager's recovery.
 //!
 //! The model has no policy and no timeout: every step that the rules permit can happen at any time. It shares no code with
-//! the implementation. `docs/testing.md` lists its bounds and what it leaves out.
+//! the implementation. `docs/design/testing.md` lists its bounds and what it leaves out.
 
 mod confirmations;
 mod held_reads;

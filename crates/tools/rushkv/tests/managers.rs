@@ -1,4 +1,4 @@
-//! The manager procedures of `docs/operations.md`, on real processes.
+//! The manager procedures of `docs/operations/procedures.md`, on real processes.
 
 mod common;
 
@@ -8,7 +8,7 @@ use std::process::{Command, Stdio};
 use anyhow::ensure;
 use common::{BINARY, Role, TIMEOUT, TestCluster, wait_until};
 
-const OPERATIONS_MANUAL: &str = include_str!("../../../../docs/operations.md");
+const OPERATIONS_MANUAL: &str = include_str!("../../../../docs/operations/procedures.md");
 
 /// Runs the manual's health loop.
 fn run_health_loop(cluster: &TestCluster) {

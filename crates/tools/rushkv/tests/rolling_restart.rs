@@ -1,4 +1,4 @@
-//! The upgrade procedure of docs/operations.md, under recorded load whose history is checked.
+//! The upgrade procedure of docs/operations/procedures.md, under recorded load whose history is checked.
 //! tests/clients does the same with stock client libraries.
 
 mod common;

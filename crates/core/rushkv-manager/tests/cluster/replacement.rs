@@ -17,7 +17,7 @@ fn fetch_manager_state(cluster: &mut Cluster, index: usize) -> String {
     managers.find(|manager| manager.address == format!("manager-{index}")).unwrap().state
 }
 
-/// The managers' part of the loop in `docs/operations.md`, without its pause.
+/// The managers' part of the loop in `docs/operations/procedures.md`, without its pause.
 fn wait_for_followers(cluster: &mut Cluster) {
     let is_ready = |_: &_| match cluster.run_admin(&AdminRequest::Status) {
         AdminReply::Status(status) => {

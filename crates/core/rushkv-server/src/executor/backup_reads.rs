@@ -1,4 +1,4 @@
-//! Reads at a server that does not serve their partition as its primary. See `docs/backup-reads.md`.
+//! Reads at a server that does not serve their partition as its primary. See `docs/design/backup-reads.md`.
 
 use std::ops::ControlFlow::{self, Break, Continue};
 

@@ -14,7 +14,7 @@
 //! | `barrier` | Keeps a direct request behind the requests that its client has sent to the former primary |
 //! | `holds` | Keeps a forwarded write from taking effect after a command that follows its `UNCERTAIN` |
 //!
-//! See `docs/connections.md` and `journal/forwarding.md`.
+//! See `docs/reference/connections.md` and `journal/forwarding.md`.
 
 mod barrier;
 mod holds;

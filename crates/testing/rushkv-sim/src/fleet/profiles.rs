@@ -1,4 +1,4 @@
-//! The hardware of the fleet scenarios. `docs/scenarios.md` compares each profile with its measurements.
+//! The hardware of the fleet scenarios. `docs/results/scenarios.md` compares each profile with its measurements.
 
 use crate::driver::{Calibration, Hardware, LatencyTail, PacketCosts};
 
