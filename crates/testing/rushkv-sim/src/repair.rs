@@ -3,6 +3,8 @@
 //! The operator acts only on a partition that the managers report as stuck and that the fault policy does not require
 //! to serve. `admin recover --accept-data-loss` may lose only the entries after the last one that it announces.
 
+use std::collections::BTreeMap;
+
 use rushkv_manager::admin::{AdminReply, AdminRequest, PartitionRecovery};
 use rushkv_replication::{DAMAGED_MARKER, RELEASED_MARKER, SUPERSEDED_MARKER};
 use rushkv_types::superseded::RecoveryPoints;
@@ -141,12 +143,14 @@ impl Simulation {
             }
         };
         self.world.count_probe("sim_stuck_partition_recovered", 0, self.world.now);
-        let create_loss = |(announcement, (entries, has_intact_member))| AcceptedLoss {
-            announcement,
-            entries,
-            has_intact_member,
+        // The reply omits a partition whose epoch has changed since the confirmation.
+        let mut states: BTreeMap<_, _> = partitions.into_iter().zip(states).collect();
+        let create_loss = |announcement: PartitionRecovery| {
+            let (entries, has_intact_member) =
+                states.remove(&announcement.partition).expect("the partition was requested");
+            AcceptedLoss { announcement, entries, has_intact_member }
         };
-        Ok(announcements.into_iter().zip(states).map(create_loss).collect())
+        Ok(announcements.into_iter().map(create_loss).collect())
     }
 
     fn has_intact_member(&self, partition: PartitionId) -> bool {
