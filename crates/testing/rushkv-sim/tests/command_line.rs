@@ -84,6 +84,13 @@ fn run_known_issue_plan(name: &str) {
 
 #[test]
 #[should_panic(expected = "no write and read completed within 10 s")]
+fn known_issue_only_copy_on_a_slow_link_recovers_late() {
+    let path = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/known_issues/only_copy_on_a_slow_link.json");
+    run_passing_simulation(&["--plan", path]);
+}
+
+#[test]
+#[should_panic(expected = "no write and read completed within 10 s")]
 fn known_issue_primary_with_a_delay_below_the_timeout_keeps_its_role() {
     run_known_issue_plan("primary_with_a_delay_below_the_timeout");
 }
