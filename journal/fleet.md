@@ -136,6 +136,19 @@ histories passed at 0.05.
 - One machine in the first 110 needed a whole core for 4,000 packets per second. Its servers stayed without primaries, and
   were evicted and readmitted for as long as it ran. Nothing replaces such a machine automatically; we removed it.
 
+## The fourth fleet run
+
+### Questions, written before the run
+
+One machine with 32 cores runs 300 servers only at a few thousand requests per second, because every packet and wake-up takes the same cores. It has round
+trips of 0.07 ms, one disk and one page cache. It cannot answer these:
+
+| Question | Smallest cluster that answers it |
+|---|---|
+| Does the default read path, without leases, hold at 2,833 ops/s per server when packets are expensive and round trips take 2.4 ms? How many cores does a machine need, so that its tunnel leaves some to spare? Does the plan `all-faults` pass? | 60 servers on their own machines |
+| Do the promises hold at 850,000 ops/s, where the hottest partition has five times that load, and is latency within 1.25 times that of 60 servers? | 300 servers on their own machines, only after the 60 have passed |
+| Do 1,000 servers serve within 10 s of a restart of all? | 1,000 servers, ten per machine |
+
 ## The third fleet run
 
 All runs used machines with 2 cores, one server each and 2,833 ops/s per server. [docs/results/fleet.md](../docs/results/fleet.md) has the figures of the second rehearsal and of the two large runs.

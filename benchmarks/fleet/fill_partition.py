@@ -1,4 +1,4 @@
-"""Writes 1.5 GB under one hash key.
+"""Writes 1.5 GB to the partition of the key of large-partition.json.
 
 Usage: PYTHONPATH=benchmarks fill_partition.py ADDRESS PASSWORD_FILE
 """
@@ -16,7 +16,7 @@ def fill_partition(address: str, password: str) -> None:
     """Sends each batch to the primary, starting at `address`, until all of its writes succeed."""
     connection = Connection(address)
     for batch_index in range(BATCH_COUNT):
-        keys = (f"{{large}}:{batch_index}:{index}" for index in range(BATCH_SIZE))
+        keys = (f"{{rkv.bench:large:0}}:{batch_index}:{index}" for index in range(BATCH_SIZE))
         commands = [("AUTH", password), *(("SET", key, os.urandom(VALUE_BYTES)) for key in keys)]
         while errors := [line for line in connection.send_commands(commands).splitlines() if line != b"+OK"]:
             if errors[-1].startswith(b"-MOVED"):

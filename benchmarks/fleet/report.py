@@ -30,6 +30,17 @@ PLOT_SERIES = {"write_outage_ms": "#e69f00", "read_outage_ms": "#d55e00", "read_
 # The measured clock offsets must stay below this bound.
 CLOCK_ERROR_SECONDS = 0.05
 COST_NAMES = ["packets", "log_write", "turn", "server_cores", "machine_cores"]
+TRIAL_COLUMNS = [
+    "Fault",
+    "Trials",
+    "Outage, ms: median",
+    "Worst",
+    "Read p99 of the median interval",
+    "Write p99",
+    "Failed",
+    "Copies",
+    "Peak manager cores",
+]
 
 
 def merge_results(rushkv: Path, paths: list[Path]) -> tuple[dict[str, Any], list[Row]]:
@@ -115,25 +126,31 @@ def print_typical_ratios(rushkv: Path, directories: list[Path]) -> None:
 
 
 def print_trials(intervals: list[Row], markers: list[Marker], samples: list[Row]) -> None:
-    """Prints one Markdown row per label. An outage belongs to the trial in which its interval ends."""
+    """Prints one Markdown row per label. An interval belongs to the trial in which it ends."""
     step = intervals[1]["time"] - intervals[0]["time"]
     end_times = [time for time, _ in markers[1:]] + [intervals[-1]["time"] + step]
-    trials: dict[str, list[tuple[float, float, float]]] = defaultdict(list)
+    trials: dict[str, list[list[Row]]] = defaultdict(list)
+    label_samples: dict[str, list[Row]] = defaultdict(list)
     for (start, label), end in zip(markers, end_times, strict=True):
-        rows = [row for row in intervals if start < row["time"] + step <= end]
-        read_ms, write_ms = (max(row[f"{kind}_outage_ms"] for row in rows) for kind in ("read", "write"))
-        cores = max(row.get("manager_cores", 0) for row in samples if start < row["time"] <= end)
-        trials[label].append((read_ms, write_ms, cores))
-    print(
-        "\n| Fault | Trials | Read outage, ms: median | Worst | Write: median | Worst | Peak manager cores |"
-    )
-    print("|---|---|---|---|---|---|---|")
-    for label, results in trials.items():
-        reads, writes, all_cores = zip(*results, strict=True)
-        cells = [
-            f"{select(values):,.0f}" for values in (reads, writes) for select in (statistics.median, max)
+        trials[label].append([row for row in intervals if start < row["time"] + step <= end])
+        label_samples[label] += [row for row in samples if start < row["time"] <= end]
+    print(f"\n| {' | '.join(TRIAL_COLUMNS)} |\n{'|---' * len(TRIAL_COLUMNS)}|")
+    for label, trial_rows in trials.items():
+        outages = [
+            max(max(row["read_outage_ms"], row["write_outage_ms"]) for row in rows) for rows in trial_rows
         ]
-        print(f"| {label} | {len(results)} | {' | '.join(cells)} | {max(all_cores):.2f} |")
+        all_rows = [row for rows in trial_rows for row in rows]
+        copy_totals = [row["cluster_copy"] for row in label_samples[label] if "cluster_copy" in row]
+        counts = [
+            len(trial_rows),
+            statistics.median(outages),
+            max(outages),
+            *(statistics.median(row[f"{kind}_p99_ms"] for row in all_rows) for kind in ("read", "write")),
+            sum(row["failed_count"] for row in all_rows),
+            max(copy_totals, default=0) - min(copy_totals, default=0),
+        ]
+        cores = max(row.get("manager_cores", 0) for row in label_samples[label])
+        print(f"| {label} | {' | '.join(f'{count:,.0f}' for count in counts)} | {cores:.2f} |")
 
 
 def render_plot(intervals: list[Row], markers: list[Marker]) -> str:
@@ -199,6 +216,10 @@ def run_report() -> None:
     if marker_fields:
         report, intervals = merge_results(arguments.rushkv, find_files("faults.json.gz"))
         has_passed &= print_load("faults", report, samples)
+        if large_paths := find_files("large.json.gz"):
+            has_passed &= print_load(
+                "large partition", merge_results(arguments.rushkv, large_paths)[0], samples
+            )
         markers = sorted((float(fields[0]), fields[1]) for fields in marker_fields)
         print_trials(intervals, markers, samples)
         if arguments.plot:

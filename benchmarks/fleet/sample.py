@@ -2,7 +2,8 @@
 
 Usage: sample.py PID_DIRECTORY NETWORK_INTERFACE [NAME=METRICS_PORT ...]
 
-CPU use is in cores, and events are increments since the previous line, summed over the nodes.
+CPU use is in cores, and events are increments since the previous line, summed over the nodes. The manager leader
+adds the cluster's total of each kind of change, and its pending moves.
 """
 
 import json
@@ -19,6 +20,9 @@ COUNTER_PATTERN = re.compile(
     r'^rushkv_(?:events_total\{event="(\w+)"\}|(reads|writes|log_write|turn|pause)_(?:total|\w*seconds_count)) (\d+)',
     re.MULTILINE,
 )
+GAUGE_PATTERN = re.compile(
+    r'^rushkv_cluster_(?:changes_total\{change="(\w+)"\}|(pending_moves)) (\d+)', re.MULTILINE
+)
 
 
 def read_machine_counters(interface: str) -> dict[str, int]:
@@ -34,13 +38,14 @@ def read_machine_counters(interface: str) -> dict[str, int]:
     }
 
 
-def read_node_counters(pid: int, role: str, port: str) -> dict[str, int]:
-    """Returns the clock ticks, requests and events of the process `pid` since its start."""
+def read_node_metrics(pid: int, role: str, port: str) -> tuple[dict[str, int], dict[str, int]]:
+    """Returns the clock ticks, requests and events of the process `pid` since its start, and its gauges."""
     fields = Path(f"/proc/{pid}/stat").read_text().split()
     with urllib.request.urlopen(f"http://127.0.0.1:{port}/metrics", timeout=2) as response:
         text = response.read().decode()
     counters = {event or name: int(value) for event, name, value in COUNTER_PATTERN.findall(text)}
-    return counters | {f"{role}_ticks": int(fields[13]) + int(fields[14])}
+    gauges = {f"cluster_{change or name}": int(value) for change, name, value in GAUGE_PATTERN.findall(text)}
+    return counters | {f"{role}_ticks": int(fields[13]) + int(fields[14])}, gauges
 
 
 def print_samples(pid_directory: Path, interface: str, ports: dict[str, str]) -> None:
@@ -50,10 +55,12 @@ def print_samples(pid_directory: Path, interface: str, ports: dict[str, str]) ->
         time.sleep(1 - time.time() % 1)
         sample_time = int(time.time())
         current = {0: read_machine_counters(interface)}
+        gauges: dict[str, int] = {}
         for name, port in ports.items():
             try:
                 pid = int((pid_directory / f"{name}.pid").read_text())
-                current[pid] = read_node_counters(pid, name.split("-")[0], port)
+                current[pid], node_gauges = read_node_metrics(pid, name.split("-")[0], port)
+                gauges |= node_gauges
             except (OSError, ValueError):
                 continue
         increments: Counter[str] = Counter()
@@ -64,7 +71,7 @@ def print_samples(pid_directory: Path, interface: str, ports: dict[str, str]) ->
             name.replace("_ticks", "_cores"): count / TICKS_PER_SECOND if name.endswith("_ticks") else count
             for name, count in increments.items()
         }
-        print(json.dumps({"time": sample_time} | sample, separators=(",", ":")), flush=True)
+        print(json.dumps({"time": sample_time} | sample | gauges, separators=(",", ":")), flush=True)
 
 
 if __name__ == "__main__":

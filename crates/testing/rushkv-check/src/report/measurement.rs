@@ -38,6 +38,9 @@ pub(super) struct Interval {
     pub latencies: [LatencyHistogram; 2],
     /// The number of requests that succeeded in the interval.
     pub completed_count: u64,
+    /// The number of requests that were scheduled in the interval and failed.
+    #[serde(default)]
+    pub failed_count: u64,
     /// The longest outage of reads, and of writes, that began in the interval.
     pub longest_outages_us: [u64; 2],
 }
@@ -47,6 +50,7 @@ impl Default for Interval {
         Self {
             latencies: [1, 1].map(LatencyHistogram::with_precision),
             completed_count: 0,
+            failed_count: 0,
             longest_outages_us: [0; 2],
         }
     }
@@ -125,6 +129,7 @@ impl Measurement {
             .resize_with(self.timeline.len().max(first_index + other.timeline.len()), Interval::default);
         for (interval, addition) in self.timeline[first_index..].iter_mut().zip(&other.timeline) {
             interval.completed_count += addition.completed_count;
+            interval.failed_count += addition.failed_count;
             for (latency, addition) in interval.latencies.iter_mut().zip(&addition.latencies) {
                 latency.merge_histogram(addition);
             }
@@ -152,7 +157,7 @@ impl Measurement {
     /// Returns the figures of each interval as CSV. The latencies are accurate to one significant digit.
     pub fn format_timeline(&self) -> String {
         let mut text = "time_ms,ops_per_s,read_p50_ms,read_p99_ms,read_max_ms,read_outage_ms,\
-            write_p50_ms,write_p99_ms,write_max_ms,write_outage_ms\n"
+            write_p50_ms,write_p99_ms,write_max_ms,write_outage_ms,failed_count\n"
             .to_owned();
         for (interval, index) in self.timeline.iter().zip(0..) {
             let time_ms = self.start_time + index * self.interval_ms;
@@ -161,7 +166,7 @@ impl Measurement {
                 let Percentiles { p50_ms, p99_ms, max_ms, .. } = latency.compute_percentiles();
                 text += &format!(",{p50_ms},{p99_ms},{max_ms},{}", outage_us as f64 / 1000.0);
             }
-            text.push('\n');
+            text += &format!(",{}\n", interval.failed_count);
         }
         text
     }

@@ -102,6 +102,7 @@ impl Recorder {
             (now - label.scheduled_at).max(server_index.map_or(FAILURE_LATENCY, |_| Duration::ZERO));
         let Some(interval) = self.find_interval(label.scheduled_at) else { return };
         interval.latencies[kind_index].record_latency(latency);
+        interval.failed_count += u64::from(server_index.is_none());
         let totals = &mut self.measurement.totals[kind_index];
         totals.latency.record_latency(latency);
         totals.slow_count += u64::from(latency > SLOW_LATENCY);

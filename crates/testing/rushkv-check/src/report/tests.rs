@@ -46,6 +46,14 @@ fn fast_failures_count_as_slow_and_extend_the_outage() {
 }
 
 #[test]
+fn timeline_counts_a_failure_where_its_request_was_scheduled() {
+    let timeline = measure_reads(&[(1000, 3000, false), (1001, 1002, true)]).format_timeline();
+    let failed_counts: Vec<_> = timeline.lines().filter_map(|line| line.rsplit(',').next()).collect();
+    assert_eq!(failed_counts[..2], ["failed_count", "1"]);
+    assert!(failed_counts[2..].iter().all(|&count| count == "0"));
+}
+
+#[test]
 fn warm_up_requests_are_ignored() {
     let reads = measure_reads(&[(100, 900, true), (1000, 1001, true)]).compute_summary().reads;
     assert_eq!((reads.count, reads.latency.max_ms), (1, 1.0));
