@@ -70,6 +70,7 @@ Each file records one design decision: the problem, the options with their figur
 - [Throughput at the peak rate](throughput.md)
 - [The event loop and the peer transport](event-loop.md)
 - [What a request costs a machine](packets-and-syncs.md)
+- [Pacing the frames between two servers](frame-pacing.md)
 - [A core for a busy event loop](core-reservation.md)
 - [The priority of background work](background-priority.md)
 - [Reads at backups](backup-reads.md)

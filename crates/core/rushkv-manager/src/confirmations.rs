@@ -13,8 +13,9 @@ use crate::consensus::Consensus;
 
 /// Beyond this many unanswered requests, the oldest is dropped. Servers repeat theirs.
 const MAX_REQUEST_COUNT: usize = 4096;
-/// The interval between the requests of one server, per server that has asked recently. It bounds the leader's load.
-const INTERVAL_PER_REQUESTER: Duration = Duration::from_micros(20);
+/// The interval between the requests of one server, per server that has asked recently. It bounds the leader's load
+/// to 10,000 requests per second, which a small machine can still answer between its heartbeats.
+const INTERVAL_PER_REQUESTER: Duration = Duration::from_micros(100);
 /// A server counts as a requester for one to two such periods.
 const REQUESTER_PERIOD: Duration = Duration::from_millis(100);
 

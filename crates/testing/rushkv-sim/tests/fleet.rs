@@ -91,17 +91,20 @@ fn overload_causes_no_reconfiguration_and_no_long_turn() {
 }
 
 #[test]
-fn overload_without_leases_causes_no_reconfiguration() {
+fn overload_without_leases_causes_no_reconfiguration_and_no_long_turn() {
     let report = run_passing_scenario(Scenario::Overload);
     assert!(get_figure(&report, "peak_ops_per_s") > 10_000.0, "{report}");
     assert!(get_figure(&report, "failed_request_count") > 0.0, "{report}");
+    assert!(get_figure(&report, "longest_turn_ms") < 42.0, "{report}");
 }
 
 #[test]
-#[should_panic(expected = "the longest turn took")]
-fn known_issue_overload_without_leases_causes_long_turns() {
-    let duration_ms = get_figure(&run_passing_scenario(Scenario::Overload), "longest_turn_ms");
-    assert!(duration_ms < 42.0, "the longest turn took {duration_ms} ms");
+fn requests_share_frames_on_a_congested_network() {
+    let report = run_plan(&create_small_plan(Scenario::SmallMachines));
+    let report = report.benchmark.unwrap_or_else(|| panic!("{:?}", report.violation));
+    // Without the pacing of frames, a request takes 4.7 packets.
+    assert!(get_figure(&report, "packets_per_request") <= 3.0, "{report}");
+    assert_eq!(get_figure(&report, "failed_request_count"), 0.0);
 }
 
 #[test]

@@ -8,8 +8,10 @@ use rushkv_types::control::ConfirmationDetails;
 
 use crate::clock::RunTime;
 
-/// A request without an answer is repeated after this time, plus two round trips.
+/// A request without an answer is repeated after this time, plus two round trips. That doubles up to this often, because
+/// a repetition goes to all managers, and the leader may be late only because all servers ask.
 const RETRY_INTERVAL: Duration = Duration::from_millis(8);
+const MAX_RETRY_EXPONENT: u32 = 3;
 /// The least time between two requests if the manager names none, and its bound otherwise.
 const DEFAULT_INTERVAL: Duration = Duration::from_millis(2);
 const MAX_INTERVAL: Duration = Duration::from_millis(100);
@@ -50,6 +52,8 @@ pub(crate) struct ManagerConfirmation {
     requested_round: u64,
     requested_at: RunTime,
     min_interval: Duration,
+    /// The repetitions since an answer has arrived before the next request.
+    retry_count: u32,
 }
 
 impl ManagerConfirmation {
@@ -73,7 +77,7 @@ impl ManagerConfirmation {
     pub fn get_due_time(&self, round_trip: Duration) -> Option<RunTime> {
         let interval = match self.is_confirmed(self.requested_round) {
             true => Duration::ZERO,
-            false => RETRY_INTERVAL + round_trip * 2,
+            false => (RETRY_INTERVAL + round_trip * 2) * (1 << self.retry_count),
         };
         (!self.is_confirmed(self.needed_round)).then(|| self.requested_at + interval.max(self.min_interval))
     }
@@ -81,6 +85,7 @@ impl ManagerConfirmation {
     /// Records a request that is sent at the end of `round`. Returns whether the previous one is unanswered.
     pub fn record_request(&mut self, round: u64, now: RunTime) -> bool {
         let is_retry = !self.is_confirmed(self.requested_round);
+        self.retry_count = MAX_RETRY_EXPONENT.min(self.retry_count + u32::from(is_retry));
         (self.needed_round, self.requested_round, self.requested_at) = (0, round, now);
         is_retry
     }
@@ -90,6 +95,9 @@ impl ManagerConfirmation {
         if round <= self.requested_round {
             self.own_progress.add_answer(round, details.map_or(revision, |details| details.own_revision));
             self.map_progress.add_answer(round, revision);
+            if round == self.requested_round {
+                self.retry_count = 0;
+            }
             self.min_interval =
                 details.map_or(DEFAULT_INTERVAL, |details| details.min_interval.min(MAX_INTERVAL));
         }
@@ -105,6 +113,21 @@ impl ManagerConfirmation {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn repetitions_slow_down_until_an_answer_is_in_time() {
+        let mut confirmation = ManagerConfirmation::default();
+        let mut measure_interval_ms = |round, answered_round| {
+            confirmation.record_answer(answered_round, 0, None);
+            confirmation.apply_answers(0);
+            confirmation.record_request(round, RunTime::default());
+            confirmation.request_round(round + 1);
+            (confirmation.get_due_time(Duration::from_millis(1)).unwrap() - RunTime::default()).as_millis()
+        };
+        let intervals_ms = [(1, 0), (2, 0), (3, 1), (4, 1), (5, 1), (6, 5)]
+            .map(|(round, answered_round)| measure_interval_ms(round, answered_round));
+        assert_eq!(intervals_ms, [10, 20, 40, 80, 80, 10]);
+    }
 
     #[test]
     fn read_waits_only_for_the_changes_of_its_own_server() {

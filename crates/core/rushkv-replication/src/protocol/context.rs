@@ -129,8 +129,11 @@ impl Context {
     /// Returns how long a read waits for `peer` before the manager is asked too. On a busy machine, round trips often exceed
     /// any multiple of their floor.
     pub fn get_answer_timeout(&self, peer: PeerIndex) -> Duration {
-        let window = &self.peers[peer].monitor.window;
-        MIN_ANSWER_TIMEOUT + (window.get_floor() * 3).max(window.get_tail(self.get_run_time()))
+        let (peer, now) = (&self.peers[peer], self.get_run_time());
+        let window = &peer.monitor.window;
+        MIN_ANSWER_TIMEOUT
+            + peer.get_max_frame_delay(now)
+            + (window.get_floor() * 3).max(window.get_tail(now))
     }
 
     /// Returns whether `peer` has left the read of `arrival`, or a probe, unanswered for that long.

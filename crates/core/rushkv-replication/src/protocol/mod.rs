@@ -17,6 +17,7 @@ mod copy_receiver;
 mod copy_sender;
 pub(crate) mod digest;
 pub(crate) mod follower;
+mod frame_pacing;
 mod lag;
 mod learner_log;
 pub(crate) mod lease;

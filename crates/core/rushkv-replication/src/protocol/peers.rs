@@ -8,6 +8,7 @@ use rushkv_types::driver::{FrameLane, Host};
 use rushkv_types::frame::{FrameKind, append_frame, append_value};
 use rushkv_types::{Address, ClusterMap, Duration, Instant, Member, StoreId};
 
+use super::frame_pacing::{FramePacer, compute_max_delay};
 use super::lease::{ClockComparison, LeaseGrantor, LeaseHolder};
 use super::messages::{Envelope, FrameHeader};
 use crate::clock::{Clock, RunTime};
@@ -50,6 +51,7 @@ pub(crate) struct Peer {
     pub unacknowledged_bytes: u64,
     pub wall_clock: RemoteClock,
     clock_comparison: ClockComparison,
+    frame_pacer: FramePacer,
     output: Vec<u8>,
     is_queued: bool,
 }
@@ -85,6 +87,12 @@ impl Peer {
         self.route.insert(Box::new(Route { relay, address, local_request_at, remote_request_at }))
     }
 
+    /// Returns the longest time for which a frame waits for the answer to an earlier probe.
+    #[inline]
+    pub fn get_max_frame_delay(&self, now: RunTime) -> Duration {
+        compute_max_delay(self.monitor.window.get_floor(), self.monitor.window.get_tail(now))
+    }
+
     /// Returns whether further entries must wait for a later frame.
     #[inline]
     pub fn is_output_full(&self) -> bool {
@@ -97,6 +105,7 @@ impl Peer {
         if let Some(request) = header.lease_request {
             self.grantor.grant_lease(request, sent_at, clock.now);
         }
+        self.frame_pacer.record_received_frame(echo, header.receiver < header.sender);
         let is_renewal = self.holder.accept_grant(header.grant, revision);
         let mut changes = HeaderChanges {
             local_clock_stop: (self.clock_comparison.detect_stop(echo.time, sent_at, clock.now))
@@ -128,6 +137,8 @@ impl Peer {
 
     fn build_header(&mut self, sender: &Sender<'_>) -> FrameHeader {
         let Sender { member, map_revision, report, clock, settings } = *sender;
+        let echo = self.monitor.take_echo(clock);
+        self.frame_pacer.record_sent_frame(echo, clock.now);
         let request_lease = || {
             let length = match clock.wall.is_local_clock_erratic() {
                 true => Duration::ZERO,
@@ -142,7 +153,7 @@ impl Peer {
             map_revision,
             lease_request: self.monitor.is_active(clock.run_time).then(request_lease),
             grant: self.grantor.get_grant(),
-            echo: self.monitor.take_echo(clock),
+            echo,
             report,
             wall_time: clock.wall.get_local_time(clock.now),
         }
@@ -168,6 +179,8 @@ pub(crate) struct Peers {
     /// The linked peers that are current, sorted. Every received frame is looked up here.
     current_links: Vec<(StoreId, PeerIndex)>,
     queued: Vec<PeerIndex>,
+    /// The queued frames that wait for their [`FramePacer`].
+    delayed: Vec<PeerIndex>,
     bulk_output: Vec<(PeerIndex, Vec<u8>)>,
     frame: Vec<u8>,
 }
@@ -244,6 +257,7 @@ impl Peers {
             is_retained
         });
         self.queued.retain(|index| !self.free_indexes.contains(index));
+        self.delayed.retain(|index| !self.free_indexes.contains(index));
         self.bulk_output.retain(|(index, _)| !self.free_indexes.contains(index));
         let current = linked.iter().filter(|&&index| self.peers[index].is_current);
         self.current_links = current.map(|&index| (self.peers[index].member.store, index)).collect();
@@ -269,7 +283,7 @@ impl Peers {
         self.peers.iter_mut().for_each(|peer| peer.holder.drop_lease());
     }
 
-    /// Sends the peer a frame in this turn, even if it has no messages.
+    /// Sends the peer a frame in this turn or after its delay, even if it has no messages.
     #[inline]
     pub fn queue_frame(&mut self, index: PeerIndex) {
         if !std::mem::replace(&mut self.peers[index].is_queued, true) {
@@ -308,7 +322,7 @@ impl Peers {
         append_value(&mut self.peers[index].output, envelope);
     }
 
-    /// Adds a message to each frame that is already queued for this turn.
+    /// Adds a message to each frame that leaves in this turn. Call [`Self::delay_frames`] first.
     pub fn append_to_queued_frames(&mut self, envelope: &Envelope<'_>) {
         self.queued.iter().for_each(|&index| append_value(&mut self.peers[index].output, envelope));
     }
@@ -317,6 +331,26 @@ impl Peers {
         let mut output = Vec::new();
         append_value(&mut output, envelope);
         self.bulk_output.push((index, output));
+        // A queued probe would otherwise leave on the bulk lane.
+        self.peers[index].frame_pacer.release_frame();
+    }
+
+    /// Excludes the frames that must wait from the output of this turn, and returns the earliest time at which one is due.
+    #[inline]
+    pub fn delay_frames(&mut self, clock: &Clock) -> Instant {
+        let mut deadline = Instant::NEVER;
+        self.queued.append(&mut self.delayed);
+        self.queued.retain(|&index| {
+            let peer = &self.peers[index];
+            let max_delay = peer.get_max_frame_delay(clock.run_time);
+            let release_time = peer.frame_pacer.get_release_time(max_delay, peer.output.len());
+            if release_time > clock.now {
+                self.delayed.push(index);
+                deadline = deadline.min(release_time);
+            }
+            release_time <= clock.now
+        });
+        deadline
     }
 
     pub fn has_output(&self) -> bool {

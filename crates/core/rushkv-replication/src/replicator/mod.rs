@@ -368,6 +368,7 @@ impl Replicator {
     pub fn flush_output(&mut self, host: &mut dyn Host) -> Instant {
         self.advance_checkpoint(host);
         self.submit_pieces();
+        let frame_deadline = self.context.peers.delay_frames(&self.context.clock);
         // A lease of length zero covers only the reads that arrived before its frame's send time.
         if self.context.peers.has_output() {
             self.read_clock(host);
@@ -398,7 +399,7 @@ impl Replicator {
             }
             self.send_to_manager(host, request, is_broadcast);
         }
-        deadline.min(self.finish_round(host)).min(self.schedule_tick())
+        deadline.min(frame_deadline).min(self.finish_round(host)).min(self.schedule_tick())
     }
 
     /// Takes the store out of service: it hands over its partitions, and then stops the node.

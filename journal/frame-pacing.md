@@ -1,0 +1,44 @@
+# Pacing the frames between two servers
+
+**Problem.** At 2,833 ops/s per server, a request cost 4.3 to 4.6 packets: two for the client, and the rest mostly for the probes of reads and their answers. On machines whose packets are
+expensive, that used 90% of each event loop. The target was 3 packets, without a cost on a fast network. All figures are simulated, on `small-machines` with seed 1.
+
+## Options
+
+| Option | 60 servers: packets | Read p50 / p99, ms | Write p50 / p99, ms | Median event loop |
+|---|---|---|---|---|
+| None | 4.63 | 8.3 / 29 | 15.0 / 45 | 90% |
+| A gap of one shortest round trip between frames (`map-distribution.md`) | 3.4 | 7.2 / 24 | | |
+| A frame waits for the answer to the previous probe, and every probe is answered at once | 3.42 | 6.9 / 23 | 13.5 / 36 | 68% |
+| **The same, but of two crossing probes only one is answered at once** | 3.12 | 7.1 / 23 | 13.8 / 37 | 60% |
+| The same, with a bound of eight round trips instead of four | 3.12 | 7.1 / 25 | 13.8 / 39 | 60% |
+
+A fixed gap delays the answer as well as the probe, and needs a timer per frame. Waiting for the answer needs none, follows the actual round trip, and never delays a client that waits for each
+reply. Entries and acknowledgements travel in the same frames. In the third row, two probes that have crossed keep crossing, so the pair stays at two frames per round trip.
+
+With 300 servers, the packets fell from 4.29 to 2.98, the read p99 from 41 to 35 ms, and the write p99 from 54 to 49. The longest turn of the small `overload` fell from 46 to 26 ms.
+
+## When it is off
+
+With 18 servers and processors that are nine times faster:
+
+| Network | Pacing | Packets | Read p50 / p99, ms | Write p50 / p99, ms |
+|---|---|---|---|---|
+| With packet queues and stalls | Off | 5.5 | 4.8 / 17 | 10.0 / 27 |
+| | On | 3.0 | 5.8 / 19 | 11.9 / 30 |
+| The same round trip without them | Off | 5.6 | 4.1 / 5.1 | 8.8 / 19 |
+| | Bounded by half of the tail above the floor | 4.0 | 4.7 / 6.4 | 9.8 / 20 |
+| | **Bounded by half of the tail above four floors** | 5.6 | 4.1 / 5.1 | 8.8 / 19 |
+
+A server cannot measure what a packet costs its machine or its network. It can see that round trips often take many times their floor, and a delay of one round trip is then small against the p99.
+The second row is the price where that guess is wrong. Below a floor of 0.5 ms there is no pacing: `held-reads.md` measured no gain there.
+
+Bare TCP acknowledgements are not simulated. Alternating frames should remove them between servers, because each frame acknowledges the previous one.
+
+## The first two seconds of a load
+
+With 300 servers, the first 2 s had a read p99 of 347 ms, and 379 with pacing. Links without traffic have no tail, so nearly every server asked the manager for confirmations. The leader allowed 50,000 requests per second,
+and could answer 14,000. Each late request was repeated every 12 ms to all five managers. Heartbeats and evictions then waited too, and the leader lost its term.
+
+The leader now allows 10,000 requests per second, and repetitions slow down to an eighth. Together they give 43 ms; they were not measured separately. After the loss of a zone of 100 servers,
+the reads of the other 200 are confirmed every 20 ms instead of 4, until the evictions.
