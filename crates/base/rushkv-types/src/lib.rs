@@ -17,6 +17,7 @@ mod random;
 pub mod retention;
 pub mod server_details;
 mod slot;
+pub mod standby;
 pub mod starvation;
 pub mod storage;
 pub mod superseded;

@@ -42,7 +42,7 @@ pub struct Watch<'a> {
     /// The reply of `RKV.VERSION` at the time of the watch. With the option `WATCH`, that of an absent key is not 0,
     /// but has the highest bit set. The other bits are then a version at which the key was absent.
     pub key_version: Version,
-    /// A committed version of the partition that is not later than that reply. If the key was absent, the
+    /// A committed version of the partition, with its offset, that is not later than that reply. If the key was absent, the
     /// watch fails when it has been deleted after both versions. `Version::MAX` disables that check.
     pub partition_version: Version,
 }
@@ -404,9 +404,7 @@ impl<'a> Execution<'a> {
                     // A field has expired, which is a change.
                     return Ok(false);
                 }
-                // The log version of a write that precedes the current offset is unknown.
-                let log_version = header.version.0.checked_sub(self.environment.version_offset);
-                log_version.filter(|&version| version > 0).map_or(Version::MAX, Version)
+                header.version
             }
             None => view.get_deletion_version(key),
         };

@@ -163,7 +163,7 @@ pub trait View {
         None
     }
 
-    /// Returns an upper bound of the version at which the absent `key` was last deleted. It detects that a
+    /// Returns an upper bound of the version, with its offset, at which the absent `key` was last deleted. It detects that a
     /// watched key was created and deleted again. A loose bound only aborts transactions needlessly.
     fn get_deletion_version(&self, key: Key<'_>) -> Version;
 

@@ -33,6 +33,7 @@ use crate::frontend::local::CommandResult;
 use crate::frontend::topology::Topology;
 use crate::retention::archiver::Archiver;
 use crate::retention::feed::Feeds;
+use crate::retention::transfer::Uploads;
 use crate::{HashMap, ServerCounters, ServerSettings, ServerStatistics, create_hash_map};
 
 /// The resolution of request timeouts. No sweep is scheduled while no request waits.
@@ -97,6 +98,7 @@ pub struct Server {
     pub(crate) verifications: BTreeMap<PartitionId, Vec<Origin>>,
     pub(crate) exports: Exports,
     pub(crate) feeds: Feeds,
+    pub(crate) uploads: Uploads,
     pub(crate) archiver: Archiver,
     pub(crate) hot_keys: HotKeySampler,
     pub(crate) slow_log: SlowLog,
@@ -149,6 +151,7 @@ impl Server {
             verifications: BTreeMap::new(),
             exports: Exports::default(),
             feeds: Feeds::default(),
+            uploads: Uploads::default(),
             archiver: Archiver::new(settings.archive.clone()),
             hot_keys: HotKeySampler::new(random.fork_stream()),
             forwarded_scans: ForwardedScans::new(random.fork_stream()),

@@ -134,7 +134,8 @@ pub enum Outcome<'a> {
     /// Nothing happened and there is no reply. Run the request again after [`StoreEvent::Ready`], before the
     /// next [`crate::Store::finish_turn`]. A ticket that is not used again needs no cleanup.
     Waiting(Ticket),
-    /// Nothing happened and there is no reply, because the request must be logged and there is no version.
+    /// Nothing happened and there is no reply, because the request must be logged and there is no version, or the
+    /// partition is inactive.
     WriteRefused,
     /// Nothing happened and there is no reply, because the request needs [`Call::allows_long_request`].
     LongRequestRefused,

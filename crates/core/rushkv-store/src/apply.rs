@@ -47,6 +47,8 @@ pub(crate) struct SortedWrites<'a> {
     pub state: Option<PartitionState>,
     /// The user keys that existed before the payloads were all deleted.
     pub is_cleared: bool,
+    /// The same for the hidden keys.
+    is_reset: bool,
 }
 
 impl<'a> SortedWrites<'a> {
@@ -84,9 +86,9 @@ impl<'a> SortedWrites<'a> {
 
     fn push_payload(&mut self, payload: Payload<'a>) -> StorageResult<()> {
         self.state = Some(payload.state);
-        if payload.clears_partition {
-            self.writes.retain(|write| write.key.keyspace != Keyspace::User);
-            self.is_cleared = true;
+        for &keyspace in payload.get_cleared_keyspaces() {
+            self.writes.retain(|write| write.key.keyspace != keyspace);
+            (self.is_cleared, self.is_reset) = (true, self.is_reset || keyspace == Keyspace::Hidden);
         }
         let mut last_key = None;
         for mutation in payload.iter_mutations() {
@@ -117,6 +119,9 @@ pub fn apply_payloads(
     if sorted.is_cleared {
         writer.delete_range(layout::build_keyspace_range(replica, Keyspace::User, 0));
     }
+    if sorted.is_reset {
+        writer.delete_range(layout::build_keyspace_range(replica, Keyspace::Hidden, 0));
+    }
     if let Some(state) = sorted.state {
         writer.push_operation(&[&layout::build_state_key(replica)], Some(&state.encode_value()))?;
     }
@@ -130,7 +135,8 @@ pub fn apply_payloads(
         }
         if writes.iter().any(|write| write.has_elements) {
             prefix.push(ELEMENT_TAG);
-            let is_range_deleted = sorted.is_cleared && writes[0].key.keyspace == Keyspace::User;
+            let is_range_deleted =
+                sorted.is_reset || sorted.is_cleared && writes[0].key.keyspace == Keyspace::User;
             apply_elements(engine, &prefix, sorted.iter_changes(writes), is_range_deleted, writer)?;
         }
     }

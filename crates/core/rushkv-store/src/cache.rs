@@ -139,10 +139,10 @@ impl Cache {
     ) -> StorageResult<()> {
         let payload = Payload::decode_payload(payload)?;
         self.state = payload.state;
-        if payload.clears_partition {
+        for &keyspace in payload.get_cleared_keyspaces() {
             // The set stays complete until this version is persisted, because all its objects will be newer.
             let empty_set = ObjectSet { is_complete: true, ..ObjectSet::default() };
-            let old_set = std::mem::replace(&mut self.sets[Keyspace::User as usize], empty_set);
+            let old_set = std::mem::replace(&mut self.sets[keyspace as usize], empty_set);
             workspace.garbage.discard_table(old_set.table);
             self.deletion_floor = version;
         }

@@ -38,6 +38,11 @@ pub(crate) fn build_state_key(replica: ReplicaId) -> Vec<u8> {
     [&get_replica_prefix(replica)[..], &[STATE_TAG]].concat()
 }
 
+/// Returns the start of the engine keys of all objects. The keyspace follows it.
+pub(crate) fn build_object_prefix(replica: ReplicaId) -> Vec<u8> {
+    [&get_replica_prefix(replica)[..], &[OBJECT_TAG]].concat()
+}
+
 /// Returns the engine keys of the objects of `keyspace` from `position` on.
 pub(crate) fn build_keyspace_range(replica: ReplicaId, keyspace: Keyspace, position: u64) -> Range<Vec<u8>> {
     let prefix = [&get_replica_prefix(replica)[..], &[OBJECT_TAG, keyspace as u8]].concat();

@@ -48,6 +48,7 @@ mod store;
 mod table;
 #[cfg(test)]
 mod tests;
+mod transfer;
 mod view;
 mod write_reader;
 
@@ -61,7 +62,10 @@ pub use export_details::export_details;
 pub use log_export::export_log;
 pub use memory_engine::MemoryEngine;
 pub use pages::{Page, PageCursor, WriteApplier, read_stored_time};
-pub use payload::iter_entry_mutations;
+pub use payload::{Mode, iter_entry_mutations};
 pub use salvage::{decode_version, remove_damaged_slots};
-pub use store::{PREFETCH_KEYS, Store, compute_untouched_time, iter_written_keys};
+pub use store::{
+    CONTROL_KEY, MalformedPayload, PREFETCH_KEYS, Store, compute_untouched_time, iter_written_keys,
+};
+pub use transfer::{LogBatch, read_transfer_page};
 pub use write_reader::WriteReader;

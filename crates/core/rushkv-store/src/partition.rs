@@ -15,7 +15,7 @@ use crate::fragments::FragmentJoiner;
 use crate::load::{Load, Loaded};
 use crate::load_memory::{LoadCharge, PinnedLoads};
 use crate::object::Workspace;
-use crate::payload::{PartitionState, Payload};
+use crate::payload::{Mode, PartitionState, Payload};
 use crate::pin::Horizon;
 use crate::store::Execution;
 use crate::{PayloadSource, Ticket, layout};
@@ -65,8 +65,8 @@ pub(crate) fn is_large_write(mutations: &MutationBuffer, max_inline_work: u64) -
 /// A write that gets no overlays, because later writes wait for its commit.
 pub(crate) struct PreparedWrite {
     pub payload: Vec<u8>,
-    state: PartitionState,
-    is_large: bool,
+    pub state: PartitionState,
+    pub is_large: bool,
 }
 
 impl PreparedWrite {
@@ -167,7 +167,7 @@ impl Partition {
             written_version: last_version,
             pending_writes: VecDeque::new(),
             pending_bytes: 0,
-            pending_state: PartitionState::default(),
+            pending_state: PartitionState { mode: Mode::Unknown, ..PartitionState::default() },
             is_exclusive_pending: false,
             is_fragmenting: false,
             waiters: BTreeMap::new(),

@@ -16,7 +16,24 @@ use crate::layout::build_corruption;
 const FORMAT_VERSION: u8 = 2;
 /// The format that also holds [`PartitionState::version_offset`]. It is written only if that is not 0.
 const OFFSET_FORMAT_VERSION: u8 = 3;
+/// The same layout, for [`Mode::Inactive`] and [`Mode::Reset`].
+const INACTIVE_FORMAT_VERSION: u8 = 4;
+const RESET_FORMAT_VERSION: u8 = 5;
 const _: () = assert!(MUTATION_FORMAT_VERSION == 1, "a new mutation format needs a new FORMAT_VERSION");
+
+/// Whether a partition serves clients. Only one of a pair of clusters does; see [`rushkv_types::standby`].
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Mode {
+    /// It serves clients, and deletes expired keys.
+    #[default]
+    Active,
+    /// It changes only by the writes of a transfer.
+    Inactive,
+    /// The same, and a payload that clears the partition also deletes the hidden keys.
+    Reset,
+    /// The cache is still being opened. No payload has this mode.
+    Unknown,
+}
 
 /// The replicated values that describe a whole partition.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -31,6 +48,7 @@ pub(crate) struct PartitionState {
     pub hidden_key_count: u64,
     /// See [`rushkv_commands::Environment::version_offset`].
     pub version_offset: u64,
+    pub mode: Mode,
 }
 
 impl PartitionState {
@@ -80,19 +98,35 @@ pub fn iter_entry_mutations(entry: &[u8]) -> Option<impl Iterator<Item = rushkv_
 }
 
 impl<'a> Payload<'a> {
+    /// Returns the keyspaces whose keys are all deleted before the mutations.
+    #[inline]
+    pub fn get_cleared_keyspaces(&self) -> &'static [Keyspace] {
+        match (self.clears_partition, self.state.mode) {
+            (false, _) => &[],
+            (true, Mode::Reset) => &[Keyspace::User, Keyspace::Hidden],
+            (true, _) => &[Keyspace::User],
+        }
+    }
+
     #[inline]
     pub fn decode_payload(bytes: &'a [u8]) -> StorageResult<Self> {
         let decode_prefix = || match postcard::take_from_bytes::<Prefix>(bytes).ok()? {
             (prefix @ (FORMAT_VERSION, ..), mutations) => Some((prefix, (0, mutations))),
-            (prefix @ (OFFSET_FORMAT_VERSION, ..), rest) => {
+            (prefix @ (OFFSET_FORMAT_VERSION..=RESET_FORMAT_VERSION, ..), rest) => {
                 Some((prefix, postcard::take_from_bytes(rest).ok()?))
             }
             _ => None,
         };
-        let ((_, clears_partition, fields), (version_offset, mutations)) =
+        let ((format_version, clears_partition, fields), (version_offset, mutations)) =
             decode_prefix().ok_or_else(|| describe_invalid_payload(bytes))?;
         let [time, key_count, expiring_key_count, hidden_key_count] = fields;
-        let state = PartitionState { time, key_count, expiring_key_count, hidden_key_count, version_offset };
+        let mode = match format_version {
+            INACTIVE_FORMAT_VERSION => Mode::Inactive,
+            RESET_FORMAT_VERSION => Mode::Reset,
+            _ => Mode::Active,
+        };
+        let state =
+            PartitionState { time, key_count, expiring_key_count, hidden_key_count, version_offset, mode };
         Ok(Self { state, clears_partition, mutations })
     }
 
@@ -104,14 +138,23 @@ impl<'a> Payload<'a> {
 
     #[inline]
     pub fn encode_into(&self, output: &mut Vec<u8>) {
-        let PartitionState { time, key_count, expiring_key_count, hidden_key_count, version_offset } =
+        let PartitionState { time, key_count, expiring_key_count, hidden_key_count, version_offset, mode } =
             self.state;
         let fields = [time, key_count, expiring_key_count, hidden_key_count];
         let mut buffer = [0; MAX_PREFIX_BYTES];
-        let prefix = match version_offset {
-            0 => postcard::to_slice::<Prefix>(&(FORMAT_VERSION, self.clears_partition, fields), &mut buffer),
+        let format_version = match mode {
+            Mode::Active if version_offset == 0 => FORMAT_VERSION,
+            Mode::Active => OFFSET_FORMAT_VERSION,
+            Mode::Inactive => INACTIVE_FORMAT_VERSION,
+            Mode::Reset => RESET_FORMAT_VERSION,
+            Mode::Unknown => unreachable!("a partition logs nothing before its cache is open"),
+        };
+        let prefix = match format_version {
+            FORMAT_VERSION => {
+                postcard::to_slice::<Prefix>(&(FORMAT_VERSION, self.clears_partition, fields), &mut buffer)
+            }
             _ => postcard::to_slice(
-                &(OFFSET_FORMAT_VERSION, self.clears_partition, fields, version_offset),
+                &(format_version, self.clears_partition, fields, version_offset),
                 &mut buffer,
             ),
         };
@@ -130,9 +173,9 @@ impl<'a> Payload<'a> {
 #[cold]
 fn describe_invalid_payload(bytes: &[u8]) -> StorageError {
     match bytes.first() {
-        Some(&version) if !matches!(version, FORMAT_VERSION | OFFSET_FORMAT_VERSION) => {
+        Some(&version) if !matches!(version, FORMAT_VERSION..=RESET_FORMAT_VERSION) => {
             StorageError::Corrupt(format!(
-                "a payload has format version {version}; this build supports {FORMAT_VERSION} and {OFFSET_FORMAT_VERSION}"
+                "a payload has format version {version}; this build supports {FORMAT_VERSION} to {RESET_FORMAT_VERSION}"
             ))
         }
         _ => build_corruption("a payload"),

@@ -313,7 +313,9 @@ impl View for CacheView<'_> {
             Some(overlay) if self.sees_pending => overlay.last_version,
             _ => object.pin.version,
         });
-        if write_version > Version::NONE { write_version } else { self.cache.deletion_floor }
+        let log_version =
+            if write_version > Version::NONE { write_version } else { self.cache.deletion_floor };
+        log_version + self.cache.state.version_offset
     }
 
     fn has_spare_work(&self, mutation_count: u64) -> bool {

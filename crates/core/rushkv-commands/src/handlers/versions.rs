@@ -45,7 +45,7 @@ fn read_watch_version(context: &mut Context<'_>, key: &[u8]) -> Result<Version> 
     let has_mutations = !context.mutations.is_empty();
     context.mutations.is_version_reported |= has_mutations;
     Ok(Watch::encode_absence(match has_mutations {
-        true => context.environment.next_version,
+        true => context.environment.get_write_version(),
         false => context.view.get_deletion_version(Key::from_user(key)),
     }))
 }

@@ -235,12 +235,10 @@ impl Server {
         if !self.confirm_read(host, header) {
             return Some(Wait::Route(header.partition));
         }
-        self.send_reply(
-            host,
-            header.origin,
-            Version::NONE,
-            format!(":{}\r\n", status.commit_version).as_bytes(),
-        );
+        let is_watch = header.operation == Operation::GetWatchVersion;
+        let version = status.commit_version
+            + if is_watch { self.store.get_version_offset(header.partition) } else { 0 };
+        self.send_reply(host, header.origin, Version::NONE, format!(":{version}\r\n").as_bytes());
         None
     }
 

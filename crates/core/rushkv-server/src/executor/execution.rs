@@ -257,6 +257,7 @@ impl Server {
             return wait;
         }
         match route {
+            Route::Serve if self.is_inactive_for(header) => return self.refer_request(host, header),
             Route::Serve if let Some(wait) = self.check_holds(host, request) => return Some(wait),
             Route::Serve if self.refuse_new_data(host, request) => return None,
             Route::Serve if !self.confirm_ttl_origin(request) => return Some(Wait::Route(*partition)),
@@ -319,7 +320,10 @@ impl Server {
             Operation::Clear => self.clear_partition(host, request, &mut reply),
             Operation::ScanKeys(cursor) => Some(self.start_key_scan(host, request, cursor)),
             Operation::CheckWatches => self.check_partition_watches(host, request),
-            Operation::GetCommitVersion => self.send_commit_version(host, header),
+            Operation::GetCommitVersion | Operation::GetWatchVersion => {
+                self.send_commit_version(host, header)
+            }
+            Operation::Transfer => self.execute_transfer(host, request),
             Operation::OpenExport(min_version) => {
                 self.open_export(host, header, min_version);
                 None

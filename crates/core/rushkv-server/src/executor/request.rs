@@ -97,6 +97,10 @@ pub(crate) enum Operation {
     ScanKeys(u64),
     Verify,
     GetCommitVersion,
+    /// The same with the version offset, for [`rushkv_commands::Watch::partition_version`].
+    GetWatchVersion,
+    /// See [`crate::retention::transfer`].
+    Transfer,
     /// See [`crate::Server::submit_watch_check`].
     CheckWatches,
     /// The snapshot must hold at least this version.

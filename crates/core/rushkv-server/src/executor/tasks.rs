@@ -333,6 +333,7 @@ impl Server {
     fn find_nonempty_partition(&self, scan: &Scan, first_partition: PartitionId) -> Option<PartitionId> {
         self.iter_scope(scan.scope, first_partition).find(|&partition| {
             self.store.get_key_count(partition) != Some(0)
+                || self.store.get_mode(partition) != rushkv_store::Mode::Active
                 || !self.replicator.has_lease(partition, scan.arrival.time)
         })
     }
@@ -426,6 +427,9 @@ impl Server {
             [_, _, name] if name.eq_ignore_ascii_case(b"fence") => {
                 return self.submit_fence(host, origin, partition, envelope);
             }
+            [_, _, name, _] if name.eq_ignore_ascii_case(b"transfer") => {
+                return self.submit_transfer(host, origin, partition, arguments);
+            }
             [_, _, name] if name.eq_ignore_ascii_case(b"backups") => {
                 self.check_role(
                     self.get_identity(origin.connection),
@@ -452,7 +456,7 @@ impl Server {
             self.submit_operation(
                 host,
                 partition,
-                Submission::new(origin, Operation::GetCommitVersion, &[], &[]),
+                Submission::new(origin, Operation::GetWatchVersion, &[], &[]),
             );
             return Ok(());
         }

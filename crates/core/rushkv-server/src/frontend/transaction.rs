@@ -242,6 +242,7 @@ pub(crate) fn run_watch(server: &mut Server, call: &mut Invocation<'_>, keys: &[
     let partition = get_partition(compute_slot(keys[0]), server.get_partition_count()?);
     let commit_version =
         server.replicator.inspect_replica(partition).map_or(Version::NONE, |status| status.commit_version);
+    let commit_version = commit_version + server.store.get_version_offset(partition);
     let connection = server.get_caller(call);
     let transaction = connection.session.transaction.get_or_insert_default();
     if !transaction.has_watches() {

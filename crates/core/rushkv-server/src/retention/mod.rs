@@ -2,6 +2,7 @@
 
 pub(crate) mod archiver;
 pub(crate) mod feed;
+pub(crate) mod transfer;
 mod tuning;
 
 use rushkv_types::driver::{Host, JobOutput};
@@ -9,6 +10,7 @@ use rushkv_types::{Instant, PartitionId};
 
 use self::archiver::{ArchiveCompletion, Scope};
 use self::feed::FeedCompletion;
+use self::transfer::TransferCompletion;
 use crate::Server;
 
 impl Server {
@@ -16,6 +18,7 @@ impl Server {
     pub(crate) fn announce_role(&mut self, partition: PartitionId, is_promoted: bool) {
         self.feeds.announce_role(partition, is_promoted.then(|| self.get_primary_epoch(partition)));
         self.archiver.record_role(partition, is_promoted, self.now);
+        self.uploads.remove_upload(partition);
     }
 
     /// Makes the readers follow a new map.
@@ -38,17 +41,23 @@ impl Server {
 
     /// Processes the `output` of a reader's job, or returns it if it is another one.
     pub(crate) fn handle_reader_job(&mut self, host: &mut dyn Host, output: JobOutput) -> Option<JobOutput> {
-        if !output.is::<FeedCompletion>() && !output.is::<ArchiveCompletion>() {
+        if !output.is::<FeedCompletion>()
+            && !output.is::<ArchiveCompletion>()
+            && !output.is::<TransferCompletion>()
+        {
             return Some(output);
         }
         // The result for a partition that was demoted meanwhile is void.
         self.process_notifications(host);
         match output.downcast::<FeedCompletion>() {
             Ok(completion) => self.handle_feed_completion(*completion),
+            Err(output) if output.is::<TransferCompletion>() => {
+                self.handle_transfer_completion(host, *output.downcast().expect("the type has been checked"))
+            }
             Err(output) => {
                 let scope = &mut Scope { host, replicator: &mut self.replicator, now: self.now };
                 self.archiver
-                    .handle_completion(scope, *output.downcast().expect("the output has one of two types"));
+                    .handle_completion(scope, *output.downcast().expect("the output has one of three types"));
             }
         }
         None

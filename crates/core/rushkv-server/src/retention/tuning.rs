@@ -15,6 +15,13 @@ pub(super) mod feed {
     pub const MAX_JOB_COUNT: usize = 2;
 }
 
+pub(super) mod transfer {
+    /// The event loop reads at most this many bytes of entries for one request. A job reads a larger backlog.
+    pub const MAX_INLINE_BYTES: u64 = 64 << 10;
+    /// The largest size at which a page or a batch of the log may end.
+    pub const MAX_READ_BYTES: u32 = 4 << 20;
+}
+
 pub(super) mod archive {
     use rushkv_types::Duration;
 

@@ -7,7 +7,7 @@ use rushkv_types::{PartitionId, Version, WallTime};
 use smallvec::SmallVec;
 
 use super::Store;
-use crate::payload::Payload;
+use crate::payload::{Mode, Payload};
 use crate::{StoreEvent, UnappliedEntries};
 
 /// Uncommitted entries and mutations beyond this number count as touching every key.
@@ -67,6 +67,10 @@ pub fn compute_untouched_time<'a>(
         }
         // A fragment is no payload, and may complete a write of any key.
         let payload = Payload::decode_payload(entry).ok().filter(|payload| !payload.clears_partition)?;
+        // After a seal, the other cluster may change any key.
+        if payload.state.mode != Mode::Active {
+            return None;
+        }
         time = time.max(payload.state.time);
         for mutation in payload.iter_mutations() {
             remaining_count = remaining_count.checked_sub(1)?;

@@ -8,7 +8,7 @@ use rushkv_types::{Duration, Instant, PartitionId, WallTime};
 
 use super::jobs::{Completion, submit_job};
 use super::{MAX_BUFFER_BYTES, Store, get_partition_mut};
-use crate::{Ticket, scan};
+use crate::{Mode, Ticket, scan};
 
 /// The number of buckets that eviction examines in one turn, which takes about 100 µs. It is four times as many
 /// while the cache exceeds its budget.
@@ -184,7 +184,8 @@ impl Store {
             let (id, keyspace) = self.sweep.hand;
             let partition = get_partition_mut(&mut self.partitions, id);
             let (promotion, state) = (partition.promotion, partition.cache.state);
-            if state.get_expiring_count(keyspace) == 0 || partition.is_backup() {
+            if state.get_expiring_count(keyspace) == 0 || partition.is_backup() || state.mode != Mode::Active
+            {
                 continue;
             }
             self.sweep.step_count += 1;

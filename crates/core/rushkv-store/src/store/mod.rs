@@ -11,6 +11,7 @@ mod maintenance;
 mod memory_queue;
 mod offload;
 mod prefetch;
+mod standby;
 mod warm_up;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -24,11 +25,12 @@ pub use self::backup::{compute_untouched_time, iter_written_keys};
 pub(crate) use self::offload::Execution;
 use self::offload::Offload;
 pub use self::prefetch::PREFETCH_KEYS;
+pub use self::standby::{CONTROL_KEY, MalformedPayload};
 use crate::cache::Cache;
 use crate::job_memory::JobMemory;
 use crate::object::Workspace;
 use crate::partition::{Partition, PreparedWrite, Promotion, Waiter, is_large_write};
-use crate::payload::PartitionState;
+use crate::payload::{Mode, PartitionState};
 use crate::view::{CacheView, ViewLimits};
 use crate::{Call, Outcome, StoreEvent, StoreSettings, StoreStatistics, Ticket};
 
@@ -131,13 +133,10 @@ impl Store {
         let (reply_length, new_seed) = (reply.len(), self.random.draw_u64());
         let mut sees_pending = call.sees_pending || request.is_write();
         loop {
+            if let Some(outcome) = self.check_partition(call, sees_pending) {
+                return outcome;
+            }
             let partition = get_partition(&self.partitions, call.partition);
-            if sees_pending && !partition.is_writable() {
-                return Outcome::Waiting(self.block_request(call));
-            }
-            if !partition.is_open {
-                return Outcome::Waiting(self.block_read(call));
-            }
             let waiter = call.ticket.and_then(|ticket| partition.waiters.get(&ticket));
             if let Some((ticket, execution)) =
                 call.ticket.zip(waiter.and_then(|waiter| waiter.execution.as_ref()))
@@ -201,6 +200,22 @@ impl Store {
         }
     }
 
+    /// Returns the outcome of a request if its partition cannot run it now.
+    #[inline(always)]
+    fn check_partition(&mut self, call: Call, sees_pending: bool) -> Option<Outcome<'static>> {
+        let partition = get_partition(&self.partitions, call.partition);
+        if sees_pending && !partition.is_writable() {
+            return Some(Outcome::Waiting(self.block_request(call)));
+        }
+        if !partition.is_open {
+            return Some(Outcome::Waiting(self.block_read(call)));
+        }
+        if partition.pending_state.mode != Mode::Active {
+            return Some(Outcome::WriteRefused);
+        }
+        None
+    }
+
     /// Returns whether `request` is known to be too long for the event loop.
     #[inline]
     fn needs_job(&self, call: Call, request: &Request<'_>) -> bool {
@@ -249,7 +264,9 @@ impl Store {
     pub fn delete_expired_keys(&mut self, call: Call) -> Option<&[u8]> {
         let partition = self.partitions.get_mut(call.partition.to_index())?.as_mut()?;
         let expired_keys = std::mem::take(&mut partition.expired_keys);
-        let version = call.next_version.filter(|_| partition.is_writable())?;
+        let version = call
+            .next_version
+            .filter(|_| partition.is_writable() && partition.pending_state.mode == Mode::Active)?;
         let now = call.wall_time.max(partition.pending_state.time);
         self.mutations.clear();
         for (keyspace, name) in &expired_keys {

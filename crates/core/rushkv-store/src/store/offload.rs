@@ -86,6 +86,19 @@ pub(crate) struct Execution {
 }
 
 impl Execution {
+    /// Returns the execution of a `write` without a reply, which follows `written_version` and ends at `last_version`.
+    pub fn from_write(written_version: Version, last_version: Version, write: PreparedWrite) -> Self {
+        Self {
+            reply: Vec::new(),
+            reply_version: Version::NONE,
+            is_time_doubtful: false,
+            dependency: Version::NONE,
+            written_version,
+            first_ignored_version: None,
+            write: Some((last_version, write)),
+        }
+    }
+
     pub fn is_write(&self) -> bool {
         self.write.is_some()
     }

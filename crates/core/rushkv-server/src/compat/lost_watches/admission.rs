@@ -197,7 +197,11 @@ impl Server {
         let new_record = || WatchRecord { is_proxied, keys: (!is_loss).then(Vec::new) };
         let mut record = entry.map_or_else(new_record, |entry| entry.record.clone());
         let keys = request.commands.iter().flat_map(|command| command.get_keys());
-        let has_new_keys = add_keys(&mut record, keys, next_version.unwrap_or(Version::NONE));
+        let has_new_keys = add_keys(
+            &mut record,
+            keys,
+            next_version.unwrap_or(Version::NONE) + self.store.get_version_offset(partition),
+        );
         if let Some(version) = stored_version.filter(|_| !has_new_keys) {
             self.lost_watches.table.set_owner(partition, &id, owner, self.now);
             return Ok(version);

@@ -1,7 +1,7 @@
 //! The loads and the log entries of watch records.
 
 use rushkv_commands::{WatchRecordWrite, read_watch_records, write_watch_records};
-use rushkv_store::{Call, Ticket};
+use rushkv_store::{Call, Mode, Ticket};
 use rushkv_types::driver::Host;
 use rushkv_types::{Duration, Instant, PartitionId, Version};
 
@@ -77,6 +77,11 @@ impl Server {
             .collect();
         let mut deadline = Instant::NEVER;
         for (partition, is_loaded, mut due_at) in outdated_partitions {
+            if matches!(self.store.get_mode(partition), Mode::Inactive | Mode::Reset) {
+                // Its activation loads the records again.
+                self.lost_watches.table.remove_partition(partition);
+                continue;
+            }
             if self.now >= due_at {
                 let has_advanced = self.replicator.is_serving(partition)
                     && match is_loaded {

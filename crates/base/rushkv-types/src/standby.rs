@@ -1,0 +1,275 @@
+//! The messages of `RKV.PARTITION partition TRANSFER`, with which `rushkv-standby` copies a partition between two clusters.
+//!
+//! Each side stores a [`ControlRecord`] with the partition's data. It changes only by a compare-and-swap, in the same log entry as
+//! the data that it describes. So a repeated or late request has no effect, and any number of agents may run.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+use serde_bytes::ByteBuf;
+
+use crate::frame::{append_value, take_value};
+use crate::retention::{LogCursor, LogGap};
+use crate::{Address, ClusterId, WallTime};
+
+/// The first byte of a request, of a reply and of a stored record.
+const FORMAT_VERSION: u8 = 1;
+
+/// Returns the encoding of a request, a reply or a record.
+pub fn encode_message(message: &impl Serialize) -> Vec<u8> {
+    let mut bytes = vec![FORMAT_VERSION];
+    append_value(&mut bytes, message);
+    bytes
+}
+
+/// Decodes the result of [`encode_message`].
+pub fn decode_message<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Option<T> {
+    take_value(&mut bytes.strip_prefix(&[FORMAT_VERSION])?).ok()
+}
+
+/// A cluster, and the client addresses of the members of one partition, the primary first.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Location {
+    /// The cluster.
+    pub cluster: ClusterId,
+    /// The addresses.
+    pub addresses: Vec<Address>,
+}
+
+/// The last write of the active side that a standby has.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReplicaPosition {
+    /// Follows the write in the log of the active side.
+    pub cursor: LogCursor,
+    /// The time of the write.
+    pub time: WallTime,
+}
+
+/// How a partition has become active.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Activation {
+    /// It was active before it had a standby.
+    Attachment,
+    /// At this cursor of its own log, it had the data of the sealed side.
+    Switchover(LogCursor),
+    /// An operator has forced it. If it was following, the other side's writes after this position are lost.
+    Promotion(Option<ReplicaPosition>),
+}
+
+/// The part that one side plays for a partition. Only [`Self::Active`] serves clients.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Role {
+    /// It serves clients.
+    Active(Activation),
+    /// It has stopped serving, so that the other side can start.
+    Sealed,
+    /// The other side is active since a promotion. This one keeps the writes that the promotion has lost.
+    Superseded,
+    /// The entry of this record deletes all keys.
+    Empty,
+    /// It has the pages before `next_key`, which were read after the other side's engine had applied `start`.
+    Copying {
+        /// The replay starts here.
+        start: LogCursor,
+        /// The position of the next page.
+        next_key: ByteBuf,
+    },
+    /// It has all pages and the log up to the cursor, but a page may have later writes.
+    CatchingUp(LogCursor),
+    /// It has exactly the other side's data at the position.
+    Following(ReplicaPosition),
+    /// The same, and the position is the end of the log of a sealed side.
+    Drained(ReplicaPosition),
+    /// The same as [`Self::Following`], but the other side cannot continue from the position.
+    Stranded(ReplicaPosition, LogGap),
+}
+
+impl Role {
+    /// Returns whether the data is incomplete.
+    pub fn is_seeding(&self) -> bool {
+        matches!(self, Self::Empty | Self::Copying { .. } | Self::CatchingUp(_))
+    }
+
+    /// Returns whether the other side may copy this one.
+    pub fn is_source(&self) -> bool {
+        matches!(self, Self::Active(_) | Self::Sealed)
+    }
+
+    /// Returns the position of a complete copy.
+    pub fn get_position(&self) -> Option<ReplicaPosition> {
+        match *self {
+            Self::Following(position) | Self::Drained(position) | Self::Stranded(position, _) => {
+                Some(position)
+            }
+            _ => None,
+        }
+    }
+}
+
+/// The state of a partition that belongs to a pair of clusters. A partition without one is active.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ControlRecord {
+    /// Increases with each change, so that no record repeats.
+    pub sequence: u64,
+    /// Increases with each activation of either side. Of two active sides, the one with the higher generation stays active.
+    pub generation: u64,
+    /// The other side.
+    pub peer: Location,
+    /// The role.
+    pub role: Role,
+}
+
+/// What an inactive partition tells a client, within the text of a retryable error.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Referral {
+    /// The generation in which `location` is active, or is about to be.
+    pub generation: u64,
+    /// The other side.
+    pub location: Location,
+}
+
+impl Referral {
+    /// Returns the referral in the error `message`, if it has one.
+    pub fn parse_error(message: &str) -> Option<Self> {
+        let (cluster, rest) = message.split_once(" is served by cluster ")?.1.split_once(" at ")?;
+        let (addresses, rest) = rest.split_once(" since generation ")?;
+        let generation = rest.split_once(';')?.0.parse().ok()?;
+        let addresses = addresses.split(',').map(str::to_owned).collect();
+        Some(Self { generation, location: Location { cluster: cluster.parse().ok()?, addresses } })
+    }
+}
+
+impl From<ControlRecord> for Referral {
+    fn from(ControlRecord { generation, peer, role, .. }: ControlRecord) -> Self {
+        Self { generation: generation.saturating_add(u64::from(role == Role::Sealed)), location: peer }
+    }
+}
+
+/// Completes "partition 7 ...". A semicolon must follow.
+impl fmt::Display for Referral {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let (Location { cluster, addresses }, generation) = (&self.location, self.generation);
+        write!(
+            formatter,
+            "is served by cluster {cluster} at {} since generation {generation}",
+            addresses.join(",")
+        )
+    }
+}
+
+/// The data that is logged together with a record.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum TransferPayload<'a> {
+    /// Only the record changes.
+    None,
+    /// The payload of a [`TransferData`].
+    Inline(#[serde(with = "serde_bytes")] &'a [u8]),
+    /// The same, which [`TransferRequest::Upload`] has sent under this id.
+    Uploaded(UploadId),
+}
+
+/// The hash and the length of a payload that is sent in parts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct UploadId(pub u64, pub u64);
+
+/// The argument of the command.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum TransferRequest<'a> {
+    /// Reads only the status.
+    ReadStatus,
+    /// Reads about `max_bytes` of the keys from `next_key` on, once the engine has applied `start`.
+    ReadPage {
+        /// See [`Role::Copying`].
+        start: LogCursor,
+        /// It is empty for the first page.
+        #[serde(with = "serde_bytes")]
+        next_key: &'a [u8],
+        /// The size at which the page ends.
+        max_bytes: u32,
+    },
+    /// Reads about `max_bytes` of the committed writes after `cursor`, as one payload.
+    ReadLog {
+        /// The start.
+        cursor: LogCursor,
+        /// The batch ends with the write that reaches this size.
+        max_bytes: u32,
+    },
+    /// Keeps a part of a payload in the primary's memory, until the next write.
+    Upload {
+        /// The whole payload.
+        id: UploadId,
+        /// The position of the part.
+        offset: u64,
+        /// The part.
+        #[serde(with = "serde_bytes")]
+        bytes: &'a [u8],
+    },
+    /// Logs `payload` and `record` as one write, if the current record is `expected`.
+    Write {
+        /// The current record.
+        expected: Option<ControlRecord>,
+        /// The new one.
+        record: ControlRecord,
+        /// The data.
+        #[serde(borrow)]
+        payload: TransferPayload<'a>,
+    },
+}
+
+/// The committed state of a partition, at a time after the arrival of the request.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TransferStatus {
+    /// The cluster and the members.
+    pub location: Location,
+    /// The record.
+    pub record: Option<ControlRecord>,
+    /// Follows the last write.
+    pub cursor: LogCursor,
+    /// The number of user keys.
+    pub key_count: u64,
+    /// The time of the primary.
+    pub wall_time: WallTime,
+    /// The cluster retains its log.
+    pub has_retention: bool,
+}
+
+/// What a request has read.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub enum TransferData {
+    /// Nothing. After [`TransferRequest::ReadPage`], the engine has not yet applied the start.
+    #[default]
+    None,
+    /// A payload that puts keys, and the position of the next page unless this is the last.
+    Page(ByteBuf, Option<ByteBuf>),
+    /// A payload with the writes up to the position.
+    Log(ByteBuf, ReplicaPosition),
+    /// The log does not continue the cursor.
+    Gap(LogGap),
+}
+
+/// The reply of the command. A write has succeeded if the status has its record.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct TransferReply {
+    /// The status.
+    pub status: TransferStatus,
+    /// The data.
+    pub data: TransferData,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn referral_is_parsed_from_its_error() {
+        let addresses = vec!["[::1]:6379".to_owned(), "server-2.example:6379".to_owned()];
+        let referral =
+            Referral { generation: 7, location: Location { cluster: ClusterId(0xabc), addresses } };
+        let message = format!("TRYAGAIN partition 3 {referral}; the request was not applied");
+        assert_eq!(Referral::parse_error(&message), Some(referral));
+        assert_eq!(
+            Referral::parse_error("TRYAGAIN partition 3 changed its primary; the request was not applied"),
+            None
+        );
+    }
+}

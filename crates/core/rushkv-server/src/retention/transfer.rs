@@ -1,0 +1,379 @@
+//! `RKV.PARTITION partition TRANSFER`, and the refusal of requests for an inactive partition. See [`rushkv_types::standby`].
+//!
+//! The server only compares and stores records. `rushkv-standby` decides what they say.
+
+use std::collections::BTreeMap;
+
+use rushkv_commands::{Command, MAX_MUTATION_BYTES};
+use rushkv_replication::LogProgress;
+use rushkv_resp::{Protocol, ReplyWriter, encode_request};
+use rushkv_store::{Call, LogBatch, Mode, Outcome, read_transfer_page};
+use rushkv_types::driver::{Host, JobLane};
+use rushkv_types::retention::{LogCursor, LogGap};
+use rushkv_types::standby::{
+    ControlRecord, Location, Referral, ReplicaPosition, Role, TransferData, TransferPayload, TransferReply,
+    TransferRequest, TransferStatus, UploadId, decode_message, encode_message,
+};
+use rushkv_types::storage::{Engine, StorageResult};
+use rushkv_types::{Epoch, FeatureVersion, PartitionId, Version};
+
+use super::tuning::transfer::{MAX_INLINE_BYTES, MAX_READ_BYTES};
+use crate::executor::commits::Dependency;
+use crate::executor::execution::Submission;
+use crate::executor::request::{Operation, Origin, Request, RequestHeader};
+use crate::executor::waiting::Wait;
+use crate::frontend::local::CommandResult;
+use crate::{Server, UserRole};
+
+/// The largest payload: one write, with its exactly-once record.
+const MAX_UPLOAD_BYTES: u64 = 3 * MAX_MUTATION_BYTES as u64;
+
+/// The received parts of the payload of each partition's next write.
+#[derive(Default)]
+pub(crate) struct Uploads(BTreeMap<PartitionId, (UploadId, Vec<u8>)>);
+
+impl Uploads {
+    pub(crate) fn remove_upload(&mut self, partition: PartitionId) {
+        self.0.remove(&partition);
+    }
+
+    /// Appends a part, unless it is a repetition. Returns false if an earlier one is missing.
+    fn add_part(&mut self, partition: PartitionId, id: UploadId, offset: u64, bytes: &[u8]) -> bool {
+        let (current_id, payload) = self.0.entry(partition).or_insert((id, Vec::new()));
+        if offset == 0 && std::mem::replace(current_id, id) != id {
+            *payload = Vec::new();
+        }
+        let is_within_limit = offset.saturating_add(bytes.len() as u64) <= id.1.min(MAX_UPLOAD_BYTES);
+        if *current_id != id || offset > payload.len() as u64 || !is_within_limit {
+            return false;
+        }
+        payload.extend_from_slice(bytes.get(payload.len() - offset as usize..).unwrap_or_default());
+        true
+    }
+
+    fn find_payload(&self, partition: PartitionId, id: UploadId) -> Option<&[u8]> {
+        let (current_id, payload) = self.0.get(&partition)?;
+        (*current_id == id && payload.len() as u64 == id.1).then_some(payload)
+    }
+}
+
+/// The output of a job that reads for a transfer.
+pub(crate) struct TransferCompletion {
+    origin: Origin,
+    partition: PartitionId,
+    primary_epoch: Epoch,
+    reply: StorageResult<Vec<u8>>,
+}
+
+fn encode_reply(status: TransferStatus, data: TransferData) -> Vec<u8> {
+    let mut reply = Vec::new();
+    ReplyWriter::new(&mut reply, Protocol::Resp2).write_bulk(encode_message(&TransferReply { status, data }));
+    reply
+}
+
+/// Returns the writes of `batch`, which follow `start`.
+fn convert_batch(batch: LogBatch, start: LogCursor) -> TransferData {
+    let cursor = LogCursor { entry: batch.last_entry.unwrap_or(start.entry), ..start };
+    let (payload, time) = batch.into_payload();
+    TransferData::Log(payload.into(), ReplicaPosition { cursor, time })
+}
+
+impl Server {
+    /// Executes or parks the command with `arguments`.
+    pub(crate) fn submit_transfer(
+        &mut self,
+        host: &mut dyn Host,
+        origin: Origin,
+        partition: PartitionId,
+        arguments: &[&[u8]],
+    ) -> CommandResult {
+        self.check_role(self.get_identity(origin.connection), UserRole::Admin, "rkv.partition")?;
+        if origin.is_ordered() || decode_message::<TransferRequest<'_>>(arguments[3]).is_none() {
+            return Err(
+                "ERR the argument is no transfer request of this release; use `rushkv standby`".into()
+            );
+        }
+        if self.replicator.get_feature_version() < FeatureVersion::V1 {
+            return Err("ERR a standby needs feature version 1; run `rushkv admin upgrade finalize`".into());
+        }
+        let mut frame = Vec::new();
+        encode_request(&mut frame, arguments);
+        let commands: &[Command<'_>] = &[rushkv_commands::resolve_command(arguments)?];
+        self.submit_operation(
+            host,
+            partition,
+            Submission::new(origin, Operation::Transfer, &frame, commands),
+        );
+        Ok(())
+    }
+
+    /// Returns whether a served partition in its current mode must not execute the request of `header`.
+    #[inline]
+    pub(crate) fn is_inactive_for(&self, header: &RequestHeader) -> bool {
+        match self.store.get_mode(header.partition) {
+            Mode::Active => false,
+            _ if matches!(header.operation, Operation::Transfer | Operation::Verify) => false,
+            // Any other operation waits for the cache, and is then attempted again.
+            Mode::Unknown => {
+                matches!(
+                    header.operation,
+                    Operation::ScanKeys(_)
+                        | Operation::GetCommitVersion
+                        | Operation::GetWatchVersion
+                        | Operation::OpenExport(_)
+                )
+            }
+            Mode::Inactive | Mode::Reset => true,
+        }
+    }
+
+    /// Refers the client of `header` to the other cluster, or returns the reason to wait.
+    #[cold]
+    pub(crate) fn refer_request(&mut self, host: &mut dyn Host, header: &RequestHeader) -> Option<Wait> {
+        let call = Call { ticket: header.ticket, ..self.create_call(header.partition) };
+        if self.store.get_mode(header.partition) == Mode::Unknown {
+            return Some(Wait::Load(self.store.wait_for_mode(call)));
+        }
+        let record = match self.store.read_control_record(call) {
+            Ok((record, _)) => record.expect("an inactive partition has a record"),
+            Err(ticket) => return Some(Wait::Load(ticket)),
+        };
+        host.count_event("server_request_referred");
+        self.refuse_request(host, header.origin, header.partition, &Referral::from(record).to_string());
+        None
+    }
+
+    /// Makes one attempt of a transfer request in a partition whose primary is confirmed.
+    #[cold]
+    pub(crate) fn execute_transfer(&mut self, host: &mut dyn Host, request: &Request<'_>) -> Option<Wait> {
+        let RequestHeader { origin, partition, ticket, .. } = request.header;
+        let transfer =
+            decode_message(request.commands[0].arguments[3]).expect("the request has been validated");
+        let mut call = Call { ticket, ..self.create_call(partition) };
+        if let TransferRequest::Write { record, .. } = &transfer {
+            // The last fragment ignores a full cache, like the others.
+            let is_fragmented =
+                ticket.is_some_and(|ticket| self.store.has_fragmented_write(partition, ticket));
+            call.next_version = if is_fragmented {
+                self.replicator.get_next_version(partition)
+            } else {
+                self.get_next_version(partition)
+            };
+            if call.next_version.is_none() {
+                return Some(Wait::WriteCapacity(partition));
+            }
+            if let Some(fragment) = self.store.finish_control_write(call) {
+                let entry = self.replicator.append_entry(partition, fragment);
+                self.finish_transfer_write(request, record.clone(), entry);
+                return None;
+            }
+        }
+        let (record, key_count) = match self.store.read_control_record(call) {
+            Ok(result) => result,
+            Err(ticket) => return Some(Wait::Load(ticket)),
+        };
+        if !self.replicator.confirm_read(partition, request.header.ready_at) {
+            return Some(Wait::Confirmation(partition));
+        }
+        let status = TransferStatus { key_count, ..self.build_transfer_status(partition, record) };
+        match transfer {
+            TransferRequest::ReadPage { start, next_key, max_bytes } => {
+                self.read_page(host, &request.header, status, (start, next_key.to_vec()), max_bytes)
+            }
+            TransferRequest::ReadLog { cursor, max_bytes } => {
+                self.read_log(host, &request.header, status, cursor, max_bytes)
+            }
+            TransferRequest::Upload { id, offset, bytes }
+                if !self.uploads.add_part(partition, id, offset, bytes) =>
+            {
+                self.send_error(
+                    host,
+                    origin,
+                    format!("ERR partition {partition} lacks the parts before offset {offset}"),
+                )
+            }
+            TransferRequest::Write { expected, record, payload } if expected == status.record => {
+                return self.write_transfer(host, request, call, (expected, record), payload);
+            }
+            _ => self.send_reply(host, origin, Version::NONE, &encode_reply(status, TransferData::None)),
+        }
+        None
+    }
+
+    fn build_transfer_status(&self, partition: PartitionId, record: Option<ControlRecord>) -> TransferStatus {
+        let map = self.replicator.get_map();
+        let stores =
+            map.partitions[partition].iter_members().filter_map(|member| map.stores.get(&member.store));
+        TransferStatus {
+            location: Location {
+                cluster: self.replicator.get_cluster().expect("a primary has a cluster"),
+                addresses: stores.map(|store| store.info.client_address.clone()).collect(),
+            },
+            record,
+            cursor: self.replicator.get_commit_cursor(partition),
+            key_count: 0,
+            wall_time: self.replicator.get_wall_time(self.now),
+            has_retention: self.replicator.get_retention_policy().is_some_and(|policy| policy.log.is_some()),
+        }
+    }
+
+    fn write_transfer(
+        &mut self,
+        host: &mut dyn Host,
+        request: &Request<'_>,
+        call: Call,
+        (old_record, record): (Option<ControlRecord>, ControlRecord),
+        payload: TransferPayload<'_>,
+    ) -> Option<Wait> {
+        let RequestHeader { origin, partition, .. } = request.header;
+        let has_payload = !matches!(payload, TransferPayload::None);
+        if has_payload && !self.replicator.admit_paced_write(partition, request.get_size_class()) {
+            return Some(Wait::LearnerPacing(partition, request.get_size_class()));
+        }
+        let payload = match payload {
+            TransferPayload::None => None,
+            TransferPayload::Inline(payload) => Some(payload),
+            TransferPayload::Uploaded(id) => self.uploads.find_payload(partition, id),
+        };
+        let cause = if has_payload && self.replicator.find_full_member(partition).is_some() {
+            "the disk of a member is full"
+        } else if has_payload && (payload.is_none() || self.store.get_mode(partition) == Mode::Active) {
+            "its payload is incomplete, or the partition is active"
+        } else {
+            match self.store.write_control_record(call, (old_record.as_ref(), &record), payload) {
+                Ok(Outcome::Write(payload)) => {
+                    let entry = self.replicator.append_entry(partition, payload);
+                    self.finish_transfer_write(request, record, entry);
+                    return None;
+                }
+                Ok(Outcome::Waiting(ticket)) => {
+                    host.count_event("server_transfer_fragmented");
+                    return Some(Wait::Load(ticket));
+                }
+                Ok(outcome) => unreachable!("a control write yielded {outcome:?}"),
+                Err(_) => "its payload is malformed",
+            }
+        };
+        self.send_error(host, origin, format!("ERR partition {partition} has refused a transfer: {cause}"));
+        None
+    }
+
+    /// Replies once `entry`, which stores `record`, has committed.
+    fn finish_transfer_write(
+        &mut self,
+        request: &Request<'_>,
+        record: ControlRecord,
+        entry: rushkv_types::EntryId,
+    ) {
+        let partition = request.header.partition;
+        self.uploads.remove_upload(partition);
+        // The watch records of an inactive partition belong to the other side.
+        match record.role {
+            Role::Active(_) if self.lost_watches.may_have_records(partition) => {}
+            Role::Active(_) => self.lost_watches.handle_promotion(partition, self.now),
+            _ => self.lost_watches.handle_demotion(partition),
+        }
+        self.wake_blocked_partition(partition);
+        let mut status = self.build_transfer_status(partition, Some(record));
+        status.cursor.entry = entry;
+        self.await_commit(
+            request,
+            Dependency::OwnEntry(entry),
+            Version::NONE,
+            &encode_reply(status, TransferData::None),
+        );
+    }
+
+    fn read_page(
+        &mut self,
+        host: &mut dyn Host,
+        header: &RequestHeader,
+        status: TransferStatus,
+        (start, next_key): (LogCursor, Vec<u8>),
+        max_bytes: u32,
+    ) {
+        let partition = header.partition;
+        let replica = self.replicator.inspect_replica(partition).expect("a primary has a replica");
+        let data = match self.replicator.locate_cursor(partition, start) {
+            LogProgress::Ahead | LogProgress::Diverged => TransferData::Gap(LogGap::Diverged),
+            _ if replica.applied_version < start.entry.version => {
+                self.replicator.request_checkpoint();
+                TransferData::None
+            }
+            _ => {
+                return self.submit_transfer_job(host, header, JobLane::Bulk, status, move |engine| {
+                    let max_bytes = max_bytes.min(MAX_READ_BYTES) as usize;
+                    let (payload, next_key) =
+                        read_transfer_page(engine, replica.replica, &next_key, max_bytes)?;
+                    Ok(TransferData::Page(payload.into(), next_key.map(Into::into)))
+                });
+            }
+        };
+        self.send_reply(host, header.origin, Version::NONE, &encode_reply(status, data));
+    }
+
+    fn read_log(
+        &mut self,
+        host: &mut dyn Host,
+        header: &RequestHeader,
+        status: TransferStatus,
+        cursor: LogCursor,
+        max_bytes: u32,
+    ) {
+        let partition = header.partition;
+        let mut batch = self.store.create_log_batch(partition, max_bytes.min(MAX_READ_BYTES) as usize);
+        let start = LogCursor { point: status.cursor.point, ..cursor };
+        let data = match self.replicator.locate_cursor(partition, cursor) {
+            // The primary was confirmed after the request, so no successor has produced the cursor.
+            LogProgress::Ahead | LogProgress::Diverged => TransferData::Gap(LogGap::Diverged),
+            LogProgress::UpToDate | LogProgress::Recent(..=MAX_INLINE_BYTES) => {
+                let entries = self.replicator.iter_recent_entries(partition, cursor);
+                let end = entries
+                    .map(|(entry, payload)| batch.push_entry(entry, payload))
+                    .find(|result| *result != Ok(true));
+                if let Some(Err(error)) = end {
+                    return self.replicator.fail_store(error);
+                }
+                convert_batch(batch, start)
+            }
+            LogProgress::Recent(_) | LogProgress::Stored => {
+                let log = self.replicator.open_retained_log(partition, Some(cursor));
+                let log = log.and_then(Result::ok).expect("the cursor belongs to this log");
+                return self.submit_transfer_job(host, header, JobLane::Script, status, move |engine| {
+                    let result =
+                        log.visit_entries(engine, &mut |entry, payload| batch.push_entry(entry, payload))?;
+                    Ok(result.map_or_else(TransferData::Gap, |start| convert_batch(batch, start)))
+                });
+            }
+        };
+        self.send_reply(host, header.origin, Version::NONE, &encode_reply(status, data));
+    }
+
+    fn submit_transfer_job(
+        &mut self,
+        host: &mut dyn Host,
+        &RequestHeader { origin, partition, .. }: &RequestHeader,
+        lane: JobLane,
+        status: TransferStatus,
+        read_data: impl FnOnce(&dyn Engine) -> StorageResult<TransferData> + Send + 'static,
+    ) {
+        let primary_epoch = self.get_primary_epoch(partition);
+        let run_job = move |engine: &dyn Engine| {
+            let reply = read_data(engine).map(|data| encode_reply(status, data));
+            TransferCompletion { origin, partition, primary_epoch, reply }
+        };
+        host.submit_job(lane, Box::new(move |storage| Box::new(run_job(storage.engine))));
+    }
+
+    pub(crate) fn handle_transfer_completion(&mut self, host: &mut dyn Host, completion: TransferCompletion) {
+        let TransferCompletion { origin, partition, primary_epoch, reply } = completion;
+        // After a demotion, the job may have read a replica that was being deleted.
+        let is_current = self.promoted_partitions.contains(&partition)
+            && self.get_primary_epoch(partition) == primary_epoch;
+        match reply {
+            Ok(reply) if is_current => self.send_large_reply(host, origin, Version::NONE, reply),
+            Ok(_) => self.refuse_request(host, origin, partition, "changed its primary"),
+            Err(error) => self.replicator.fail_store(error),
+        }
+    }
+}

@@ -1,0 +1,454 @@
+//! Schedules the [steps](crate::steps) of all partitions, and pursues the goal of one command.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
+
+use rushkv_resp::{Reply, encode_request, parse_reply};
+use rushkv_types::standby::{
+    Role, TransferData, TransferPayload, TransferReply, TransferRequest, UploadId, decode_message,
+    encode_message,
+};
+use rushkv_types::{Duration, Instant, PartitionId, Slot, Version, get_slot_range};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::steps::{Step, Write};
+use crate::{PairState, PairStatus, Side};
+
+/// An older status is read again, so that the agent notices the writes of an operator.
+const STATUS_LIFETIME: Duration = Duration::from_secs(1);
+/// A read of the log that has no permit of [`AgentSettings::max_large_read_count`] has this fraction of the size.
+const SMALL_READ_DIVISOR: u32 = 8;
+
+/// What an [`Agent`] does.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Goal {
+    /// Seeds and follows, finishes switchovers, and supersedes the former side after a promotion. It never ends.
+    Replicate,
+    /// Only reads both statuses once.
+    Inspect,
+    /// Makes `side` the standby of the other. It does not seed it.
+    Attach {
+        /// The standby.
+        side: Side,
+        /// Deletes the partitions of `side` that cannot follow.
+        replaces_data: bool,
+    },
+    /// Makes this side active without a loss.
+    Switch(Side),
+    /// Makes this side active with the data that it has. It calls no server of the other.
+    Promote(Side),
+}
+
+/// The sizes and the pace of an [`Agent`].
+#[derive(Clone, Copy, Debug)]
+pub struct AgentSettings {
+    /// The time between the starts of two reads of a log that has no backlog. The lag is at most this and a round trip.
+    pub poll_interval: Duration,
+    /// The size of a page, and of a batch of the log.
+    pub max_read_bytes: u32,
+    /// The number of batches of that size in progress. With it, the memory of the agent does not grow with a backlog.
+    pub max_large_read_count: usize,
+    /// The number of partitions that are seeded at once. The source must retain its log for the duration of one.
+    pub max_seeding_count: usize,
+    /// The number of partitions that are switched at once.
+    pub max_switching_count: usize,
+}
+
+impl Default for AgentSettings {
+    fn default() -> Self {
+        Self {
+            poll_interval: Duration::from_millis(100),
+            max_read_bytes: 1 << 20,
+            max_large_read_count: 64,
+            max_seeding_count: 32,
+            max_switching_count: 64,
+        }
+    }
+}
+
+/// A command for the primary of a partition. It is safe to repeat, and needs no exactly-once envelope.
+pub struct TransferCall {
+    /// The cluster.
+    pub side: Side,
+    /// The partition, which identifies the call in [`Agent::handle_reply`].
+    pub partition: PartitionId,
+    /// A slot of the partition.
+    pub slot: Slot,
+    /// The encoded command.
+    pub command: Vec<u8>,
+}
+
+#[derive(Default)]
+struct Task {
+    pair: PairStatus,
+    /// When the last call of each side has ended.
+    status_times: [Instant; 2],
+    /// When the statuses were last used. Their age counts only until then, so that slow calls cannot prevent all steps.
+    last_step_at: Instant,
+    /// The side and the time of the outstanding call.
+    call: Option<(Side, Instant)>,
+    /// The write that is sent next or is outstanding, and the bytes of its payload that have been uploaded.
+    write: Option<(Box<Write>, usize)>,
+    next_read_at: Instant,
+    /// The last read of the log was large, or did not reach its end.
+    has_backlog: bool,
+    has_read_end: bool,
+    /// The start of a read, and the end of the source's log then, until the standby has that version.
+    lag_sample: Option<(Instant, Version)>,
+    /// The standby has all writes that were acknowledged before this time.
+    replicated_at: Option<Instant>,
+    has_passed_check: bool,
+    is_finished: bool,
+    last_error: Option<String>,
+}
+
+/// The state machine. Its driver sends the calls of [`Self::poll_call`], and reports the result of each.
+pub struct Agent {
+    goal: Goal,
+    settings: AgentSettings,
+    partition_count: u32,
+    started_at: Instant,
+    tasks: BTreeMap<PartitionId, Task>,
+    /// Each task that is unfinished and has no outstanding call.
+    timers: BinaryHeap<Reverse<(Instant, PartitionId)>>,
+    /// No write is sent until every partition has passed the check of the goal.
+    unchecked_count: usize,
+    unfinished_count: usize,
+    /// The partitions that are being seeded or switched.
+    admitted_partitions: BTreeSet<PartitionId>,
+    large_reads: BTreeSet<PartitionId>,
+    refusal: Option<String>,
+    copied_bytes: u64,
+}
+
+impl Agent {
+    /// Creates an agent for `partitions`. Both clusters must have `partition_count`.
+    pub fn new(
+        goal: Goal,
+        settings: AgentSettings,
+        (partitions, partition_count): (impl Iterator<Item = PartitionId>, u32),
+        now: Instant,
+    ) -> Self {
+        let tasks: BTreeMap<_, _> = partitions.map(|partition| (partition, Task::default())).collect();
+        // The reads of all partitions are spread over the interval.
+        let get_start = |partition: PartitionId| now + settings.poll_interval * (partition.0 % 16) / 16;
+        Self {
+            goal,
+            settings,
+            partition_count,
+            started_at: now,
+            timers: tasks.keys().map(|&partition| Reverse((get_start(partition), partition))).collect(),
+            unchecked_count: if goal == Goal::Replicate { 0 } else { tasks.len() },
+            unfinished_count: tasks.len(),
+            tasks,
+            admitted_partitions: BTreeSet::new(),
+            large_reads: BTreeSet::new(),
+            refusal: None,
+            copied_bytes: 0,
+        }
+    }
+
+    /// Returns the result once the goal is reached, or a partition does not permit it.
+    pub fn get_result(&self) -> Option<Result<(), &str>> {
+        self.refusal.as_deref().map(Err).or((self.unfinished_count == 0).then_some(Ok(())))
+    }
+
+    /// Returns the number of partitions that have not reached the goal.
+    pub fn get_unfinished_count(&self) -> usize {
+        self.unfinished_count
+    }
+
+    /// Returns the size of the pages and batches that this agent has stored.
+    pub fn get_copied_bytes(&self) -> u64 {
+        self.copied_bytes
+    }
+
+    /// Iterates over the partitions, each with the error of its last call if that has failed.
+    pub fn iter_partitions(&self) -> impl Iterator<Item = (PartitionId, &PairStatus, Option<&str>)> {
+        self.tasks.iter().map(|(&partition, task)| (partition, &task.pair, task.last_error.as_deref()))
+    }
+
+    /// Returns the age of the oldest write that the standby may lack, as far as the agent has run that long.
+    pub fn compute_lag(&self, now: Instant) -> Duration {
+        self.tasks
+            .values()
+            .map(|task| now - task.replicated_at.unwrap_or(self.started_at))
+            .max()
+            .unwrap_or_default()
+    }
+
+    /// Returns the time at which [`Self::poll_call`] may have a call.
+    pub fn get_deadline(&self) -> Instant {
+        self.timers.peek().map_or(Instant::NEVER, |timer| timer.0.0)
+    }
+
+    /// Returns the next call that is due.
+    pub fn poll_call(&mut self, now: Instant) -> Option<TransferCall> {
+        while self.get_deadline() <= now && self.refusal.is_none() {
+            let Reverse((_, partition)) = self.timers.pop()?;
+            let mut task = self.tasks.remove(&partition).expect("a timer has a task");
+            let result = self.choose_request(partition, &mut task, now);
+            task.call = result.as_ref().ok().map(|&(side, _)| (side, now));
+            self.tasks.insert(partition, task);
+            match result {
+                Ok((side, request)) => {
+                    let mut command = Vec::new();
+                    let arguments =
+                        [b"RKV.PARTITION", &*partition.to_string().into_bytes(), b"TRANSFER", &request];
+                    encode_request(&mut command, &arguments);
+                    let slot = get_slot_range(partition, self.partition_count).start;
+                    return Some(TransferCall { side, partition, slot, command });
+                }
+                Err(Instant::NEVER) => self.unfinished_count -= 1,
+                Err(time) => self.timers.push(Reverse((time, partition))),
+            }
+        }
+        None
+    }
+
+    /// Returns the next request of a task. The error is the time of the next attempt, or [`Instant::NEVER`] if the task has ended.
+    fn choose_request(
+        &mut self,
+        partition: PartitionId,
+        task: &mut Task,
+        now: Instant,
+    ) -> Result<(Side, Vec<u8>), Instant> {
+        let retry_at = now + self.settings.poll_interval;
+        if let Some((write, offset)) = &task.write {
+            return Ok((write.side, self.encode_write(write, *offset)));
+        }
+        self.large_reads.remove(&partition);
+        if self.goal == Goal::Inspect && task.last_error.is_some() && task.status_times[1] > Instant::ZERO {
+            return Err(Instant::NEVER);
+        }
+        let is_waiting =
+            task.has_passed_check && self.unchecked_count > 0 || self.is_switch_postponed(partition, task);
+        if let Some(side) = self.find_outdated_side(task).filter(|_| !is_waiting) {
+            return Ok((side, encode_message(&TransferRequest::ReadStatus)));
+        }
+        task.last_step_at = now;
+        match if is_waiting { Ok(()) } else { self.check_goal(task) } {
+            Ok(()) => {}
+            // One status may precede a step of another agent.
+            Err(cause) if task.has_passed_check => {
+                (task.pair, task.last_error) = (PairStatus::default(), Some(cause))
+            }
+            Err(cause) => self.refusal = Some(format!("partition {partition} {cause}")),
+        }
+        if task.is_finished {
+            self.admitted_partitions.remove(&partition);
+            return Err(Instant::NEVER);
+        }
+        if is_waiting || self.unchecked_count > 0 || self.refusal.is_some() {
+            return Err(retry_at);
+        }
+        let max_bytes = self.settings.max_read_bytes;
+        match self.choose_step(partition, task).ok_or(retry_at)? {
+            Step::Write(write) => {
+                let request = (write.side, self.encode_write(&write, 0));
+                task.write = Some((write, 0));
+                Ok(request)
+            }
+            _ if now < task.next_read_at => Err(task.next_read_at),
+            Step::ReadPage(side, start, next_key) => Ok((
+                side,
+                encode_message(&TransferRequest::ReadPage { start, next_key: &next_key, max_bytes }),
+            )),
+            Step::ReadLog(side, cursor) => {
+                let is_large = task.has_backlog
+                    && self.large_reads.len() < self.settings.max_large_read_count
+                    && self.large_reads.insert(partition);
+                let max_bytes = if is_large { max_bytes } else { max_bytes / SMALL_READ_DIVISOR };
+                Ok((side, encode_message(&TransferRequest::ReadLog { cursor, max_bytes })))
+            }
+        }
+    }
+
+    fn is_switch_postponed(&self, partition: PartitionId, task: &Task) -> bool {
+        matches!(self.goal, Goal::Switch(_))
+            && task.has_passed_check
+            && self.admitted_partitions.len() >= self.settings.max_switching_count
+            && !self.admitted_partitions.contains(&partition)
+    }
+
+    /// Returns the side whose status must be read before any step.
+    fn find_outdated_side(&self, task: &Task) -> Option<Side> {
+        let is_outdated = |&side: &Side| {
+            task.pair.get_status(side).is_none()
+                || self.goal == Goal::Replicate
+                    && task.last_step_at - task.status_times[side as usize] >= STATUS_LIFETIME
+        };
+        let is_used = |&side: &Side| self.goal != Goal::Promote(side.get_other());
+        Side::ALL
+            .into_iter()
+            .filter(is_used)
+            .filter(is_outdated)
+            .min_by_key(|&side| task.status_times[side as usize])
+    }
+
+    /// Notes whether a task with current statuses has reached the goal, or returns why it cannot.
+    fn check_goal(&mut self, task: &mut Task) -> Result<(), String> {
+        let state = task.pair.get_state();
+        task.is_finished = match self.goal {
+            Goal::Replicate => return Ok(()),
+            Goal::Inspect => true,
+            Goal::Attach { side, replaces_data } => task.pair.attach_side(side, replaces_data)?.is_none(),
+            Goal::Promote(side) => {
+                task.pair.check_promotion(side)?;
+                task.pair.promote_side(side).is_none()
+            }
+            Goal::Switch(side) if state == PairState::Following => task.pair.find_source() == Some(side),
+            Goal::Switch(_) if state == PairState::Switching => false,
+            Goal::Switch(_) => return Err(format!("is {}, not following", state.get_name())),
+        };
+        self.unchecked_count -= usize::from(!std::mem::replace(&mut task.has_passed_check, true));
+        Ok(())
+    }
+
+    fn choose_step(&mut self, partition: PartitionId, task: &mut Task) -> Option<Step> {
+        match self.goal {
+            Goal::Inspect => None,
+            Goal::Attach { side, replaces_data } => {
+                task.pair.attach_side(side, replaces_data).ok()?.map(Step::from)
+            }
+            Goal::Promote(side) => task.pair.promote_side(side).map(Step::from),
+            Goal::Switch(side) => {
+                self.admitted_partitions.insert(partition);
+                task.next_read_at = Instant::ZERO;
+                // The pause lasts until the standby has the backlog, so the seal waits for the end of the log.
+                let seal = task.pair.seal_source(side).filter(|_| std::mem::take(&mut task.has_read_end));
+                seal.map(Step::from).or_else(|| task.pair.choose_step(false))
+            }
+            Goal::Replicate => {
+                if task.pair.get_state() != PairState::Seeding {
+                    self.admitted_partitions.remove(&partition);
+                } else if self.admitted_partitions.len() < self.settings.max_seeding_count {
+                    self.admitted_partitions.insert(partition);
+                }
+                task.pair.choose_step(self.admitted_partitions.contains(&partition))
+            }
+        }
+    }
+
+    fn get_part_bytes(&self) -> usize {
+        2 * self.settings.max_read_bytes as usize
+    }
+
+    /// Returns the request that continues `write`, of whose payload the server has `offset` bytes.
+    fn encode_write(&self, Write { expected, record, payload, .. }: &Write, offset: usize) -> Vec<u8> {
+        let payload = match payload.as_deref() {
+            None => TransferPayload::None,
+            Some(bytes) if bytes.len() <= self.get_part_bytes() => TransferPayload::Inline(bytes),
+            Some(bytes) => {
+                let id = UploadId(xxh3_64(bytes), bytes.len() as u64);
+                match bytes.get(offset..).and_then(|rest| rest.chunks(self.get_part_bytes()).next()) {
+                    Some(bytes) => {
+                        return encode_message(&TransferRequest::Upload { id, offset: offset as u64, bytes });
+                    }
+                    None => TransferPayload::Uploaded(id),
+                }
+            }
+        };
+        encode_message(&TransferRequest::Write {
+            expected: expected.clone(),
+            record: record.clone(),
+            payload,
+        })
+    }
+
+    /// Processes the encoded RESP reply to the call of `partition`, or the reason for which there is none.
+    pub fn handle_reply(&mut self, now: Instant, partition: PartitionId, reply: Result<&[u8], String>) {
+        let (settings, part_bytes) = (self.settings, self.get_part_bytes());
+        let task = self.tasks.get_mut(&partition).expect("a call has a task");
+        let (side, sent_at) = task.call.take().expect("a reply has a call");
+        let write = task.write.take();
+        task.status_times[side as usize] = now;
+        let TransferReply { status, data } = match reply.and_then(decode_reply) {
+            Ok(reply) => reply,
+            Err(error) => {
+                if error.starts_with("NOPERM")
+                    || error.starts_with("WRONGPASS")
+                    || error.starts_with("NOAUTH")
+                {
+                    self.refusal = Some(error.clone()).filter(|_| self.goal != Goal::Replicate);
+                }
+                (task.pair.0[side as usize], task.has_read_end, task.last_error) = (None, false, Some(error));
+                return self.timers.push(Reverse((now + settings.poll_interval, partition)));
+            }
+        };
+        self.timers.push(Reverse((now, partition)));
+        let record = task.pair.0[side as usize].insert(status).record.as_ref();
+        match write {
+            Some((write, offset)) => {
+                let payload_bytes = write.payload.as_ref().map_or(0, Vec::len);
+                if payload_bytes > part_bytes && offset < payload_bytes && record == write.expected.as_ref() {
+                    task.write = Some((write, offset + part_bytes));
+                } else if record == Some(&write.record) {
+                    (self.copied_bytes, task.last_error) = (self.copied_bytes + payload_bytes as u64, None);
+                } else {
+                    task.forget_other_status(side);
+                }
+            }
+            None => task.handle_data(side, sent_at, data, settings),
+        }
+        task.update_lag();
+    }
+}
+
+impl Task {
+    /// Handles a status of `side` that shows a step of another agent, which may have changed the other side too.
+    fn forget_other_status(&mut self, side: Side) {
+        if self.pair.get_state() != PairState::Following {
+            self.pair.0[side.get_other() as usize] = None;
+        }
+    }
+
+    fn update_lag(&mut self) {
+        let position = self
+            .pair
+            .find_source()
+            .and_then(|side| self.pair.find_record(side.get_other())?.role.get_position());
+        match (self.lag_sample, position.filter(|_| self.pair.get_state() == PairState::Following)) {
+            (Some((_, version)), Some(position)) if position.cursor.entry.version < version => {}
+            (Some((read_at, _)), Some(_)) => (self.replicated_at, self.lag_sample) = (Some(read_at), None),
+            _ => self.lag_sample = None,
+        }
+    }
+
+    fn handle_data(&mut self, side: Side, sent_at: Instant, data: TransferData, settings: AgentSettings) {
+        let status = self.pair.get_status(side).expect("the reply has a status");
+        let is_sealed = status.record.as_ref().is_some_and(|record| record.role == Role::Sealed);
+        let is_at_end = match &data {
+            TransferData::Log(payload, position) => {
+                let is_at_end = position.cursor.entry == status.cursor.entry;
+                let is_large = payload.len() >= (settings.max_read_bytes / SMALL_READ_DIVISOR / 2) as usize;
+                self.has_backlog = !is_at_end || is_large;
+                is_at_end
+            }
+            _ => false,
+        };
+        let is_checkpoint_awaited =
+            matches!(data, TransferData::None) && self.pair.get_state() == PairState::Seeding;
+        if is_at_end && !is_sealed || is_checkpoint_awaited {
+            self.next_read_at = sent_at + settings.poll_interval;
+        }
+        if matches!(data, TransferData::None) {
+            return;
+        }
+        (self.has_read_end, self.lag_sample) =
+            (is_at_end, self.lag_sample.or(Some((sent_at, status.cursor.entry.version))));
+        self.write = self.pair.store_data(side, data).map(|write| (Box::new(write), 0));
+        if self.write.is_none() {
+            self.last_error = None;
+            self.forget_other_status(side);
+        }
+    }
+}
+
+fn decode_reply(bytes: &[u8]) -> Result<TransferReply, String> {
+    match parse_reply(bytes).ok().flatten().map(|(reply, _)| reply) {
+        Some(Reply::Error(message)) => Err(String::from_utf8_lossy(&message).into_owned()),
+        reply => (reply.as_ref().and_then(Reply::as_bytes).and_then(decode_message))
+            .ok_or_else(|| "the reply is no transfer reply of this release".to_owned()),
+    }
+}

@@ -1,0 +1,146 @@
+//! The control record of a partition that belongs to a pair of clusters, and the writes that change it.
+//!
+//! The record is a hidden key. [`Mode`] repeats in the partition state whether it is active, so that requests need no lookup.
+//! Each write of the record is exclusive, so the record that a writable partition shows has committed.
+
+use rushkv_commands::{Change, Header, Key, Keyspace, MutationBuffer, ObjectType};
+use rushkv_types::standby::{ControlRecord, Role, decode_message, encode_message};
+use rushkv_types::{PartitionId, Version};
+
+use super::fragmenting::FragmentedWrite;
+use super::{Execution, Store, get_partition, get_partition_mut};
+use crate::partition::{PreparedWrite, WORK_UNITS_PER_MUTATION};
+use crate::payload::{Mode, PartitionState, Payload};
+use crate::{Call, LogBatch, Outcome, Ticket};
+
+/// The key of the control record.
+pub const CONTROL_KEY: Key<'static> = Key { keyspace: Keyspace::Hidden, name: b"c" };
+
+/// The reason for which [`Store::write_control_record`] has refused a payload.
+#[derive(Debug)]
+pub struct MalformedPayload;
+
+impl Store {
+    /// Returns the mode of a partition after its pending writes. One without a cache counts as active.
+    #[inline]
+    pub fn get_mode(&self, id: PartitionId) -> Mode {
+        self.get_pending_state(id).map_or(Mode::Active, |state| state.mode)
+    }
+
+    /// Returns the difference between the versions that clients see and those of the log, or 0 without a cache.
+    pub fn get_version_offset(&self, id: PartitionId) -> u64 {
+        self.get_pending_state(id).map_or(0, |state| state.version_offset)
+    }
+
+    #[inline]
+    fn get_pending_state(&self, id: PartitionId) -> Option<&PartitionState> {
+        Some(&self.partitions.get(id.to_index())?.as_ref()?.pending_state)
+    }
+
+    /// Returns a ticket that is ready once the mode of a promoted partition is no longer [`Mode::Unknown`].
+    pub fn wait_for_mode(&mut self, call: Call) -> Ticket {
+        self.block_read(call)
+    }
+
+    /// Returns the committed record and number of user keys of a promoted partition, or the ticket of [`Outcome::Waiting`].
+    pub fn read_control_record(&mut self, call: Call) -> Result<(Option<ControlRecord>, u64), Ticket> {
+        let (record, _) = self.execute_internal(call, |view, _| {
+            let decode_record =
+                |header: Header<'_>| decode_message(header.value).expect("the store encoded the record");
+            Ok(view.get_header(CONTROL_KEY)?.map(decode_record))
+        })?;
+        Ok((record, get_partition(&self.partitions, call.partition).get_committed_state().key_count))
+    }
+
+    /// Returns an empty batch for the committed entries of a promoted partition, from any write to the last.
+    pub fn create_log_batch(&self, id: PartitionId, max_bytes: usize) -> LogBatch {
+        LogBatch::new(get_partition(&self.partitions, id).get_committed_state(), max_bytes)
+    }
+
+    /// Continues the write of `call`, if [`Self::write_control_record`] has returned its ticket and no other entry has abandoned it.
+    /// Returns the last fragment, which the caller must append at [`Call::next_version`].
+    pub fn finish_control_write(&mut self, call: Call) -> Option<&[u8]> {
+        let execution = self.take_execution(call, call.ticket?)?;
+        match self.accept_execution(call, execution, &mut Vec::new()) {
+            Outcome::Write(fragment) => Some(fragment),
+            outcome => unreachable!("the execution of a write yielded {outcome:?}"),
+        }
+    }
+
+    /// Replaces `old_record`, which [`Self::read_control_record`] has just returned, together with the writes of a `payload` from
+    /// the other side. The outcome is [`Outcome::Write`], or [`Outcome::Waiting`] while fragments are logged.
+    pub fn write_control_record(
+        &mut self,
+        call: Call,
+        (old_record, record): (Option<&ControlRecord>, &ControlRecord),
+        payload: Option<&[u8]>,
+    ) -> Result<Outcome<'_>, MalformedPayload> {
+        let version = call.next_version.expect("a control write has a version");
+        let own_state = get_partition(&self.partitions, call.partition).pending_state;
+        let hidden_key_count = own_state.hidden_key_count + u64::from(old_record.is_none());
+        let copied = match payload {
+            Some(payload) => Payload::decode_payload(payload).map_err(|_| MalformedPayload)?,
+            None => Payload {
+                state: PartitionState { hidden_key_count, ..own_state },
+                clears_partition: false,
+                mutations: &[],
+            },
+        };
+        // A backup acknowledges an entry without parsing it, and would fail at its checkpoint.
+        let mutation_count =
+            copied.iter_mutations().try_fold(0, |count, mutation| mutation.map(|_| count + 1));
+        let is_large = mutation_count.map_err(|_| MalformedPayload)? * WORK_UNITS_PER_MUTATION
+            > self.settings.max_inline_work;
+
+        let mut state = PartitionState { time: own_state.time.max(copied.state.time), ..copied.state };
+        state.mode = match record.role {
+            Role::Active(_) => Mode::Active,
+            Role::Empty => Mode::Reset,
+            _ => Mode::Inactive,
+        };
+        if record.role.is_seeding() {
+            // The counts are unknown, and a new cache would take 0 as proof that every key is absent.
+            (state.key_count, state.hidden_key_count, state.expiring_key_count) = (1, 1, 0);
+        }
+        if state.mode == Mode::Active && own_state.mode != Mode::Active {
+            let position = old_record.and_then(|record| record.role.get_position());
+            let last_version =
+                position.map_or(version, |position| position.cursor.entry.version.max(version));
+            // As after `RKV.ADVANCE`, the time in microseconds also exceeds the versions of lost writes.
+            let time_offset = call.wall_time.saturating_mul(1000).saturating_sub(version.0);
+            state.version_offset = time_offset.max(state.version_offset.saturating_add(last_version.0 + 1));
+        }
+        let (mut record_mutation, value) = (MutationBuffer::default(), encode_message(record));
+        let header = Header {
+            object_type: ObjectType::String,
+            expires_at: None,
+            version,
+            member_count: 0,
+            value: &value,
+        };
+        record_mutation.push_change(CONTROL_KEY, Change::PutHeader(header));
+        let clears_partition = copied.clears_partition || state.mode == Mode::Reset;
+        // The record follows the copied mutations, so it replaces that of the other side.
+        let mutations = &[copied.mutations, record_mutation.as_bytes()].concat();
+        let payload = Payload { state, clears_partition, mutations }.encode_payload();
+        if payload.len() > self.settings.max_inline_bytes {
+            let write = PreparedWrite { payload, state, is_large: true };
+            return Ok(Outcome::Waiting(self.start_fragmented_write(call, version, write)));
+        }
+        self.update_partition(call.partition, |partition, _| {
+            partition.stage_exclusive_write(version, PreparedWrite { payload, state, is_large })
+        });
+        Ok(Outcome::Write(get_partition(&self.partitions, call.partition).get_last_payload()))
+    }
+
+    fn start_fragmented_write(&mut self, call: Call, first_version: Version, write: PreparedWrite) -> Ticket {
+        let (id, last_version) = (call.partition, first_version + (self.settings.fragment_count as u64 - 1));
+        let ticket = self.begin_wait(id, call.ticket, 1);
+        let partition = get_partition_mut(&mut self.partitions, id);
+        let execution = Execution::from_write(partition.written_version, last_version, write);
+        partition.waiters.get_mut(&ticket).expect("the ticket is live").execution = Some(Box::new(execution));
+        partition.is_fragmenting = true;
+        self.fragmented_writes.insert(id, FragmentedWrite::new(ticket, first_version));
+        ticket
+    }
+}
