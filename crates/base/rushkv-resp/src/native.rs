@@ -15,6 +15,7 @@
 //! | client | `Ping` | empty |
 //! | client | `SubscribeMembers` | empty; like `Subscribe`, and the server also pushes `Members` |
 //! | client | `Shed` | the number of calls that it has refused; sent only after a `Load` |
+//! | client | `Unsubscribe` | empty; ends either subscription. It needs feature version 1 |
 //! | server | `Reply` | tag, version of the write or 0, one RESP reply |
 //! | server | `Redirect` | tag, partition, route epoch, address of the primary |
 //! | server | `Routes` | partition count, addresses, then (partition, route epoch, address index) entries |
@@ -46,6 +47,7 @@ const KIND_SUBSCRIBE: u8 = 2;
 const KIND_PING: u8 = 3;
 const KIND_SUBSCRIBE_MEMBERS: u8 = 4;
 const KIND_SHED: u8 = 5;
+const KIND_UNSUBSCRIBE: u8 = 6;
 const KIND_REPLY: u8 = 129;
 const KIND_REDIRECT: u8 = 130;
 const KIND_ROUTES: u8 = 131;
@@ -295,6 +297,8 @@ pub enum ClientFrame<'a> {
     SubscribeMembers,
     /// For the status: the client has refused this many calls for the server since its last such frame.
     Shed(u32),
+    /// Ends `Subscribe` or `SubscribeMembers`. It needs feature version 1.
+    Unsubscribe,
 }
 
 /// A frame from a server.
@@ -375,6 +379,7 @@ pub fn parse_client_frame(input: &[u8]) -> Result<Option<(ClientFrame<'_>, usize
     let frame = match reader.read_u8()? {
         KIND_CALL => ClientFrame::Call(parse_call(reader)?),
         KIND_SUBSCRIBE => ClientFrame::Subscribe,
+        KIND_UNSUBSCRIBE => ClientFrame::Unsubscribe,
         KIND_PING => ClientFrame::Ping,
         KIND_SHED => ClientFrame::Shed(reader.read_u32()?),
         KIND_SUBSCRIBE_MEMBERS => ClientFrame::SubscribeMembers,
@@ -596,6 +601,12 @@ pub fn write_subscribe(output: &mut Vec<u8>) {
 /// Appends a `SubscribeMembers` frame.
 pub fn write_subscribe_members(output: &mut Vec<u8>) {
     let start = begin_frame(output, KIND_SUBSCRIBE_MEMBERS);
+    finish_frame(output, start);
+}
+
+/// Appends an `Unsubscribe` frame.
+pub fn write_unsubscribe(output: &mut Vec<u8>) {
+    let start = begin_frame(output, KIND_UNSUBSCRIBE);
     finish_frame(output, start);
 }
 

@@ -11,6 +11,7 @@ fn client_frames_keep_their_encoding() {
         let mut output = Vec::new();
         match native::parse_client_frame(bytes).unwrap().unwrap().0 {
             ClientFrame::Call(call) => native::write_call(&mut output, &call),
+            ClientFrame::Unsubscribe => native::write_unsubscribe(&mut output),
             ClientFrame::Shed(call_count) => native::write_shed(&mut output, call_count),
             ClientFrame::Ping => native::write_ping(&mut output),
             ClientFrame::SubscribeMembers => native::write_subscribe_members(&mut output),

@@ -2,7 +2,10 @@
 //!
 //! While a server reports that this client's calls have a backlog, the window of the connection shrinks. The backlog thus moves into
 //! the client. If it keeps growing there, the calls that have waited for `max_queue_delay` fail. They have not been sent, so they are
-//! certainly not applied, and cost the server nothing. A server that is silent or stalled sends no report, so an outage fails no call.
+//! certainly not applied, and cost the server nothing.
+//!
+//! That needs a surge of the caller's own demand. Any other backlog is due to a fault and will probably end, so it is served in full
+//! unless its calls approach their timeout. See `journal/backlog-or-surge.md`.
 
 use std::cmp::Reverse;
 
@@ -15,6 +18,8 @@ use crate::Cause;
 
 /// The interval at which the growth of a server's backlog is compared with that of all calls.
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(40);
+/// The growth of fewer unfinished calls for one server may be random.
+const MIN_SURGE_CALL_COUNT: u64 = 128;
 
 /// The queue of calls that wait in a client for servers with a backlog.
 #[derive(Clone, Copy, Debug, Default)]
@@ -70,8 +75,8 @@ impl ServerLoad {
         self.limit.update_limit(call_count as usize, now, detect_congestion) as u64
     }
 
-    /// Decides whether to shed, given the unfinished calls for this server and for all.
-    pub fn update_state(&mut self, server_count: u64, client_count: u64, now: Instant) {
+    /// Decides whether to shed, given the unfinished calls for this server and for all. Shedding starts only if `may_start`.
+    pub fn update_state(&mut self, server_count: u64, client_count: u64, may_start: bool, now: Instant) {
         self.report.take_if(|(time, _)| now - *time >= LOAD_REPORT_LIFETIME);
         let (sample, [older, newer]) = (Sample { taken_at: now, server_count, client_count }, self.samples);
         if let Some((_, capacity)) = self.report {
@@ -86,7 +91,7 @@ impl ServerLoad {
             self.detector.restart_observation(now);
             self.samples = [sample; 2];
         }
-        self.is_shedding = self.detector.is_shedding(now);
+        self.is_shedding = self.detector.is_shedding(now) && (self.is_shedding || may_start);
     }
 }
 
@@ -96,6 +101,15 @@ impl<Token> ClientCore<Token> {
         if load.has_backlog {
             self.links[server as usize].load.record_report(load.is_degraded, now);
         }
+    }
+
+    /// Returns whether a growing backlog for `server` is due to a surge, or has used two thirds of the call timeout.
+    pub(super) fn may_start_shedding(&self, server: ServerIndex, now: Instant) -> bool {
+        let link = &self.links[server as usize];
+        let next_call = link.queue.peek().and_then(|&Reverse((_, tag))| self.calls.find_call(tag));
+        (link.demand.is_surge && link.get_backlog_count() >= MIN_SURGE_CALL_COUNT)
+            || next_call
+                .is_some_and(|index| self.get_call_age(index, now) >= self.settings.call_timeout / 3 * 2)
     }
 
     /// Returns whether the user has a rate limit, or no server has said yet that it has none.

@@ -29,10 +29,14 @@ const SPREAD_BACKOFF_FACTOR: u32 = 16;
 const MAX_SPREAD_BACKOFF: Duration = Duration::from_secs(4);
 
 impl Link {
-    /// Records that the server has declined a read as overloaded after holding it for `lost_time`.
+    /// Records that the server has declined a read as overloaded after holding it for `lost_time`. The backoff doubles if the
+    /// previous one has not helped, because each of many clients would otherwise try again with its next read.
     pub(super) fn delay_spread_reads(&mut self, now: Instant, lost_time: Duration) {
-        let backoff = (lost_time * SPREAD_BACKOFF_FACTOR).clamp(OVERLOAD_BACKOFFS[0], MAX_SPREAD_BACKOFF);
-        self.avoided_until[0] = self.avoided_until[0].max(now + backoff);
+        let repeated_backoff = self.spread_backoff * if now >= self.avoided_until[0] { 2 } else { 1 };
+        self.spread_backoff = (lost_time * SPREAD_BACKOFF_FACTOR)
+            .max(repeated_backoff)
+            .clamp(OVERLOAD_BACKOFFS[0], MAX_SPREAD_BACKOFF);
+        self.avoided_until[0] = self.avoided_until[0].max(now + self.spread_backoff);
     }
 }
 
@@ -46,6 +50,12 @@ pub(super) struct HedgeSchedule {
 }
 
 impl<Token> ClientCore<Token> {
+    /// Returns the age from which a read is late. The policy needs seconds to adapt in a client with few calls.
+    #[inline]
+    pub(super) fn get_hedge_delay(&self) -> Duration {
+        self.hedge_policy.get_delay().max(self.typical_latency.get_min_timeout())
+    }
+
     /// Hedges the reads that are late, and returns the time of the next check.
     #[inline]
     pub(super) fn hedge_late_reads(&mut self, now: Instant) -> Instant {
@@ -74,7 +84,7 @@ impl<Token> ClientCore<Token> {
             };
         };
         let (time, index) = first_check.into_iter().chain(repeated_check).min()?;
-        Some((time + self.hedge_policy.get_delay(), index))
+        Some((time + self.get_hedge_delay(), index))
     }
 
     #[cold]
@@ -91,7 +101,7 @@ impl<Token> ClientCore<Token> {
 
     /// Acts on a read that was late at `noticed_at`. Returns whether it needs another check.
     fn check_read(&mut self, now: Instant, noticed_at: Instant, index: CallIndex) -> bool {
-        let (call, delay) = (self.calls.get_call(index), self.hedge_policy.get_delay());
+        let (call, delay) = (self.calls.get_call(index), self.get_hedge_delay());
         if !matches!(call.phase, Phase::Sent(_) | Phase::Queued) {
             return false;
         }

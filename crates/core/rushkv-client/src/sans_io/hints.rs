@@ -64,7 +64,7 @@ impl<Token> ClientCore<Token> {
     }
 
     fn get_hint_time(&self) -> Instant {
-        let silence = MIN_SILENCE.max(self.hedge_policy.get_delay());
+        let silence = MIN_SILENCE.max(self.get_hedge_delay());
         let get_due_time =
             |check: &SilenceCheck| check.sent_at + silence + RETRY_INTERVAL * check.retry_count;
         self.hint_schedule.checks.front().map_or(Instant::NEVER, get_due_time)

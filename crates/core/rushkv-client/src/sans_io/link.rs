@@ -8,6 +8,7 @@ use rushkv_types::driver::ConnectionId;
 use rushkv_types::{Address, Duration, Instant, Random};
 
 use super::admission::ServerLoad;
+use super::demand::ServerDemand;
 use super::pacing::SendPacer;
 use super::window::SendWindow;
 use super::{ServerIndex, Transport, draw_backoff};
@@ -18,7 +19,7 @@ const MAX_OUTPUT_BYTES: usize = 256 << 10;
 /// Output of this size gains nothing from further batching.
 const FULL_BATCH_BYTES: usize = 4 << 10;
 /// A monitored server that has been silent for this long gets a ping.
-const SILENCE_BEFORE_PING: Duration = Duration::from_millis(100);
+pub(super) const SILENCE_BEFORE_PING: Duration = Duration::from_millis(100);
 /// A subscribed server gets a ping at least this often, which keeps the cluster time estimate fresh.
 const CLOCK_SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
 /// A server that leaves a handshake or a ping unanswered for this long loses its subscription.
@@ -59,6 +60,8 @@ pub(super) struct Link {
     is_requested: bool,
     /// The times until which the server gets no spread reads, and no hedges. A busy one declines only hedges.
     pub avoided_until: [Instant; 2],
+    /// The latest duration of the former. Each reply as a backup halves it.
+    pub spread_backoff: Duration,
     /// Increases whenever bytes of the output may leave the client.
     pub flush_count: u64,
     pub primary_count: u32,
@@ -73,6 +76,7 @@ pub(super) struct Link {
     pub pacer: SendPacer,
     pub window: SendWindow,
     pub load: ServerLoad,
+    pub demand: ServerDemand,
     pub reconnect_at: Instant,
     pub failure_count: u32,
     timeout_count: u32,
@@ -257,10 +261,15 @@ impl Link {
         }
     }
 
-    /// Appends a ping if one is due, and returns whether it did.
-    pub fn write_due_ping(&mut self, now: Instant) -> bool {
-        let is_monitored = self.is_subscribed || self.sent_count > 0;
-        let is_due = (is_monitored && now - self.last_progress_at >= SILENCE_BEFORE_PING)
+    /// Returns the age of the ping since which the server has shown no progress.
+    pub fn measure_probe(&self, now: Instant) -> Option<Duration> {
+        self.probe_started_at.map(|start| now - start)
+    }
+
+    /// Appends a ping if one is due, and returns whether it did. Only a client that `has_late_call` needs new routes urgently.
+    pub fn write_due_ping(&mut self, now: Instant, min_timeout: Duration, has_late_call: bool) -> bool {
+        let is_monitored = has_late_call && (self.is_subscribed || self.sent_count > 0);
+        let is_due = (is_monitored && now - self.last_progress_at >= SILENCE_BEFORE_PING.max(min_timeout))
             || (self.is_subscribed && now - self.last_ping_at >= CLOCK_SAMPLE_INTERVAL);
         if !is_due || self.state != LinkState::Ready || self.probe_started_at.is_some() {
             return false;
@@ -270,15 +279,15 @@ impl Link {
     }
 
     /// Returns whether the last connection failed, or the current one is late with an answer.
-    pub fn is_unresponsive(&self, now: Instant) -> bool {
-        self.failure_count > 0 || self.probe_started_at.is_some_and(|start| now - start >= UNRESPONSIVE_AFTER)
+    pub fn is_unresponsive(&self, now: Instant, min_timeout: Duration) -> bool {
+        self.failure_count > 0 || self.measure_probe(now) >= Some(UNRESPONSIVE_AFTER.max(min_timeout))
     }
 
     /// Returns whether the connection must be replaced, and if so lengthens the next timeout.
-    pub fn check_timeout(&mut self, now: Instant, base_timeout: Duration) -> bool {
+    pub fn check_timeout(&mut self, now: Instant, base_timeout: Duration, min_timeout: Duration) -> bool {
         let exponent = if self.large_call_tag.is_some() { MAX_TIMEOUT_EXPONENT } else { self.timeout_count };
-        let timeout = base_timeout * (1 << exponent);
-        let has_timed_out = self.probe_started_at.is_some_and(|start| now - start >= timeout);
+        let timeout = (base_timeout * (1 << exponent)).max(min_timeout);
+        let has_timed_out = self.measure_probe(now) >= Some(timeout);
         if has_timed_out {
             self.timeout_count = (self.timeout_count + 1).min(MAX_TIMEOUT_EXPONENT);
         }

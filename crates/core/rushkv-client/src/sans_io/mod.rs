@@ -33,6 +33,7 @@
 mod abandonment;
 mod admission;
 mod calls;
+mod demand;
 mod fences;
 mod hedge_policy;
 mod hedging;
@@ -46,7 +47,9 @@ mod receive;
 mod reply_timeouts;
 mod sessions;
 mod sharing;
+mod subscriptions;
 mod timers;
+mod typical_latency;
 mod window;
 
 use std::cmp::Reverse;
@@ -61,6 +64,7 @@ use rushkv_types::{
 pub use self::abandonment::WriteId;
 pub use self::admission::QueueState;
 use self::calls::{CallIndex, CallState, CallTable, LARGE_CALL_BYTES, Owner, Phase};
+use self::demand::{DemandSchedule, PartitionDemand};
 use self::fences::Fences;
 use self::hedge_policy::HedgePolicy;
 use self::hedging::HedgeSchedule;
@@ -73,6 +77,7 @@ pub use self::reply_timeouts::MIN_REPLY_TIMEOUT;
 use self::reply_timeouts::ReplyTimeouts;
 use self::sessions::{ClusterClock, SessionSlots};
 use self::sharing::RecentReads;
+use self::typical_latency::TypicalLatency;
 use crate::{CallError, Cause, ClientSettings};
 
 /// Identifies a server address within one client. See [`ClientCore::get_server_address`].
@@ -81,11 +86,11 @@ pub type ServerIndex = u32;
 /// The largest encoded request. The remainder of a frame is reserved for the call's header.
 const MAX_REQUEST_BYTES: usize = native::MAX_CLIENT_FRAME_BYTES - 128;
 const MAX_RETRY_DELAY: Duration = Duration::from_millis(250);
-/// The mean interval between two retries of reads, or of writes, while their partition refuses them.
+/// The least mean interval between two retries of reads, or of writes, while their partition refuses them.
 const REFUSED_RETRY_INTERVAL: Duration = Duration::from_millis(5);
-/// The retries that may exceed that rate. After a role swap, the new primary redirects for a few milliseconds if the
+/// The retries of this time may be sent at once. After a role swap, the new primary redirects for a few milliseconds if the
 /// client receives the route before it does.
-const REFUSED_RETRY_BURST_COUNT: u32 = 64;
+const REFUSED_RETRY_BURST_DURATION: Duration = Duration::from_millis(320);
 
 /// The connections that a driver offers. The core chooses the ids and never reuses one.
 pub trait Transport {
@@ -191,6 +196,7 @@ struct PartitionState {
     time_floor: WallTime,
     /// For reads and for writes: if the last answer was a refusal, the time of the next retry at the mean interval.
     next_retry_times: [Option<Instant>; 2],
+    demand: PartitionDemand,
 }
 
 /// The native client's state machine. `Token` is the caller's data for one call, returned on completion.
@@ -211,6 +217,8 @@ pub struct ClientCore<Token> {
     hedge_policy: HedgePolicy,
     hedge_schedule: HedgeSchedule,
     hint_schedule: HintSchedule,
+    demand_schedule: DemandSchedule,
+    typical_latency: TypicalLatency,
     links: Vec<Link>,
     /// The longest recent queue for a server with a backlog, and when it was observed.
     longest_queue: (QueueState, Instant),
@@ -257,6 +265,8 @@ impl<Token> ClientCore<Token> {
             hedge_policy: HedgePolicy::new(),
             hedge_schedule: HedgeSchedule::default(),
             hint_schedule: HintSchedule::default(),
+            demand_schedule: DemandSchedule::default(),
+            typical_latency: TypicalLatency::default(),
             links: Vec::new(),
             longest_queue: Default::default(),
             peak_call_count: 0,
@@ -336,6 +346,10 @@ impl<Token> ClientCore<Token> {
         }
         if let CallState { phase: Phase::Queued | Phase::Sent(_), server, .. } = *self.calls.get_call(index) {
             self.links[server as usize].load.detector.record_arrival(1);
+            let partition_index = self.get_partition_index(request.slot);
+            let partition = &mut self.partitions[partition_index];
+            partition.demand.call_count += 1;
+            self.links[partition.server as usize].demand.call_count += 1;
             self.peak_call_count = self.peak_call_count.max(self.calls.get_call_count());
         }
         if let Some(hash) = hash {
@@ -538,11 +552,13 @@ impl<Token> ClientCore<Token> {
 
     /// Repeats a call whose delay has ended, or delays it again if its partition still refuses other calls.
     fn resume_call(&mut self, now: Instant, index: CallIndex) {
+        let interval =
+            REFUSED_RETRY_INTERVAL.max(self.typical_latency.get_min_timeout().min(MAX_RETRY_DELAY));
         match self.get_next_retry_time(index) {
-            Some(time) if *time - now > REFUSED_RETRY_INTERVAL * REFUSED_RETRY_BURST_COUNT => {
+            Some(time) if *time - now > REFUSED_RETRY_BURST_DURATION => {
                 return self.delay_call(now, index);
             }
-            Some(time) => *time = now.max(*time) + REFUSED_RETRY_INTERVAL,
+            Some(time) => *time = now.max(*time) + interval,
             None => {}
         }
         self.route_call(index);

@@ -140,7 +140,11 @@ impl<Token> ClientCore<Token> {
                 ServerFrame::Load(load) => self.handle_load(now, server, load),
                 ServerFrame::Pong(wall_time, version) => {
                     self.feature_version = self.feature_version.max(version);
-                    self.links[server as usize].window.record_pong();
+                    let link = &mut self.links[server as usize];
+                    link.window.record_pong();
+                    if let Some(latency) = link.measure_probe(now) {
+                        self.typical_latency.record_latency(latency, now);
+                    }
                     self.clock.record_sample(now, server, wall_time);
                 }
             }
@@ -167,7 +171,8 @@ impl<Token> ClientCore<Token> {
             return Ok(());
         } else if let Some(wall_time) = text.strip_prefix(':').and_then(|digits| digits.parse().ok()) {
             self.clock.record_sample(now, server, wall_time);
-            self.links[server as usize].finish_handshake(now);
+            self.typical_latency.record_handshake(link.measure_probe(now).unwrap_or_default());
+            link.finish_handshake(now);
             self.mark_dirty(server);
             return Ok(());
         }
@@ -251,8 +256,12 @@ impl<Token> ClientCore<Token> {
         if !call.is_write {
             self.hedge_policy.record_reply(now, latency, is_from_backup, has_hedge_won);
             self.hot_slots.record_reply(now, call.slot, call.is_spread, latency);
+            if !is_optional {
+                self.typical_latency.record_latency(latency, now);
+            }
         }
         if is_from_backup {
+            self.links[server as usize].spread_backoff /= 2;
             self.counters.backup_reply_count += 1;
         } else {
             *self.get_next_retry_time(index) = None;
@@ -311,11 +320,14 @@ impl<Token> ClientCore<Token> {
         let server = self.intern_server(route.address);
         let state = &mut self.partitions[partition_index];
         if state.epoch > Epoch::NONE {
-            self.links[state.server as usize].primary_count -= 1;
+            let former_link = &mut self.links[state.server as usize];
+            former_link.primary_count -= 1;
+            former_link.demand.usual_rate -= state.demand.usual_rate;
         }
         (state.epoch, state.server, state.next_retry_times) = (route.epoch, server, [None; 2]);
         let link = &mut self.links[server as usize];
         link.primary_count += 1;
+        link.demand.usual_rate += state.demand.usual_rate;
         // A server that was just appointed is up, whatever earlier connection attempts found.
         (link.reconnect_at, link.is_silent) = (Instant::ZERO, false);
         self.needs_reroute = true;

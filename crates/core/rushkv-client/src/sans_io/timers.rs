@@ -6,16 +6,13 @@ use rushkv_resp::native::ReadMode;
 use rushkv_types::{Duration, Instant};
 
 use super::calls::{CallIndex, Phase};
-use super::link::{Link, LinkState};
+use super::link::{LinkState, SILENCE_BEFORE_PING};
 use super::{CallResult, ClientCore, ServerIndex, Transport};
 use crate::Cause;
 
 /// The interval of liveness checks while calls are unfinished.
 pub(super) const BUSY_TICK_INTERVAL: Duration = Duration::from_millis(25);
 const IDLE_TICK_INTERVAL: Duration = Duration::from_secs(1);
-/// While a call is older than this, one subscription is replaced per such interval. A server that is cut
-/// off from the managers answers pings but pushes no routes.
-const ROTATION_INTERVAL: Duration = Duration::from_millis(500);
 
 impl<Token> ClientCore<Token> {
     /// Runs due timers, writes batched output, and returns the time by which the next turn must start.
@@ -77,6 +74,14 @@ impl<Token> ClientCore<Token> {
         self.calls.get_oldest_call().map_or(Instant::NEVER, |index| self.calls.get_call(index).deadline)
     }
 
+    pub(super) fn get_oldest_call_age(&self, now: Instant) -> Duration {
+        self.calls.get_oldest_call().map_or(Duration::ZERO, |index| self.get_call_age(index, now))
+    }
+
+    pub(super) fn get_call_age(&self, index: CallIndex, now: Instant) -> Duration {
+        now - self.get_submission_time(self.calls.get_call(index))
+    }
+
     fn expire_calls(&mut self, now: Instant, complete: &mut impl FnMut(Token, CallResult<'_>)) {
         while let Some(index) = self.calls.get_oldest_call().filter(|_| self.get_oldest_deadline() <= now) {
             self.expire_call(index, complete);
@@ -131,76 +136,32 @@ impl<Token> ClientCore<Token> {
         let is_busy = self.calls.get_call_count() > 0
             || self.fences.has_unreleased_fence()
             || self.partitions.is_empty();
+        self.update_demand(now, now - self.next_tick_at);
         self.next_tick_at = now + if is_busy { BUSY_TICK_INTERVAL } else { IDLE_TICK_INTERVAL };
         self.maintain_subscriptions(now);
         let peak_call_count = std::mem::replace(&mut self.peak_call_count, self.calls.get_call_count());
+        let min_timeout = self.typical_latency.get_min_timeout();
+        let has_late_call = self.get_oldest_call_age(now) >= SILENCE_BEFORE_PING.max(min_timeout);
         for server in 0..self.links.len() as ServerIndex {
             let link = &mut self.links[server as usize];
-            link.load.update_state(link.get_backlog_count(), peak_call_count as u64, now);
-            if link.load.shed_count > 0 {
-                rushkv_resp::native::write_shed(&mut link.output, std::mem::take(&mut link.load.shed_count));
-            }
             while link.queue.peek().is_some_and(|&Reverse((_, tag))| self.calls.find_call(tag).is_none()) {
                 link.queue.pop();
             }
-            if link.check_timeout(now, self.settings.connection_timeout) {
+            let may_shed = self.may_start_shedding(server, now);
+            let link = &mut self.links[server as usize];
+            link.load.update_state(link.get_backlog_count(), peak_call_count as u64, may_shed, now);
+            if link.load.shed_count > 0 {
+                rushkv_resp::native::write_shed(&mut link.output, std::mem::take(&mut link.load.shed_count));
+            }
+            if link.check_timeout(now, self.settings.connection_timeout, min_timeout) {
                 self.abort_connection(now, server, "the server does not answer");
-            } else if link.write_due_ping(now) || link.needs_connection() || !link.queue.is_empty() {
+            } else if link.write_due_ping(now, min_timeout, has_late_call)
+                || link.needs_connection()
+                || !link.queue.is_empty()
+            {
                 self.mark_dirty(server);
             }
         }
-    }
-
-    /// Keeps `subscription_count` subscriptions, on responsive servers as far as any are known.
-    fn maintain_subscriptions(&mut self, now: Instant) {
-        while self.subscriptions.len() < self.settings.subscription_count {
-            let Some(server) = self.choose_route_source(now) else { return };
-            self.subscribe_server(server);
-        }
-        let has_slow_call =
-            self.get_oldest_deadline() + ROTATION_INTERVAL <= now + self.settings.call_timeout;
-        let is_rotation_due = has_slow_call && now - self.last_rotation_at >= ROTATION_INTERVAL;
-        let is_unresponsive = |&server: &ServerIndex| self.links[server as usize].is_unresponsive(now);
-        let replaced_index = self.subscriptions.iter().position(is_unresponsive);
-        let Some(replaced_index) = replaced_index.or(is_rotation_due.then_some(0)) else { return };
-        let Some(server) = self.choose_route_source(now) else { return };
-        if self.links[server as usize].is_unresponsive(now) && !is_rotation_due {
-            return;
-        }
-        // A replaced server keeps pushing routes while its connection lasts, but is no longer monitored.
-        let replaced_server = self.subscriptions.remove(replaced_index);
-        self.links[replaced_server as usize].is_subscribed = false;
-        self.last_rotation_at = now;
-        self.subscribe_server(server);
-    }
-
-    /// Returns a random unsubscribed seed or primary, preferring responsive ones. If none is responsive, the backups
-    /// are candidates too.
-    fn choose_route_source(&mut self, now: Instant) -> Option<ServerIndex> {
-        let is_preferred = |link: &Link| link.is_seed || link.primary_count > 0;
-        let mut best_candidate = (self.links.iter().zip(0..))
-            .filter(|(link, _)| !link.is_subscribed && is_preferred(link))
-            .map(|(link, server)| (link.is_unresponsive(now), self.random.draw_u64(), server))
-            .min();
-        if best_candidate.is_none_or(|(is_unresponsive, ..)| is_unresponsive) {
-            best_candidate = (self.collect_backups().into_iter())
-                .map(|server| (&self.links[server as usize], server))
-                .filter(|(link, _)| !link.is_subscribed && !is_preferred(link))
-                .map(|(link, server)| (link.is_unresponsive(now), self.random.draw_u64(), server))
-                .chain(best_candidate)
-                .min();
-        }
-        best_candidate.map(|(_, _, server)| server)
-    }
-
-    fn subscribe_server(&mut self, server: ServerIndex) {
-        let link = &mut self.links[server as usize];
-        link.is_subscribed = true;
-        if link.state == LinkState::Ready {
-            link.write_subscription();
-        }
-        self.subscriptions.push(server);
-        self.mark_dirty(server);
     }
 
     /// Connects if necessary, and sends queued calls until the transport refuses bytes.

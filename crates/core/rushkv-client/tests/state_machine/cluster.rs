@@ -194,6 +194,10 @@ impl Cluster {
         self.partitions[partition].primary_index = primary_index;
     }
 
+    pub fn count_subscriptions(&self) -> usize {
+        self.network.connections.values().filter(|connection| connection.is_subscribed).count()
+    }
+
     /// Makes the existing connections drop all bytes in both directions.
     pub fn break_connections_silently(&mut self, server_index: usize) {
         let connections = self.network.connections.values_mut();
@@ -278,6 +282,7 @@ impl Cluster {
             match frame {
                 ClientFrame::Call(call) => self.execute_call(server_index, call, &mut output),
                 ClientFrame::Shed(_) => {}
+                ClientFrame::Unsubscribe => connection.is_subscribed = false,
                 ClientFrame::Ping => native::write_pong(&mut output, wall_time, self.feature_version),
                 ClientFrame::Subscribe | ClientFrame::SubscribeMembers => {
                     connection.is_subscribed = true;

@@ -1,5 +1,6 @@
 //! Scripted and randomized tests of the client's state machine against a model cluster.
 
+mod backlogs;
 mod cluster;
 mod pipelines;
 mod reads;

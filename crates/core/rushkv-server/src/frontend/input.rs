@@ -339,6 +339,7 @@ impl Server {
                     self.now = host.read_clock();
                 }
             }
+            ClientFrame::Unsubscribe => _ = self.clients.subscribers.remove(&caller.id),
             ClientFrame::Shed(call_count) => self.record_shed_requests(caller.identity, call_count.into()),
             ClientFrame::Ping => {
                 let wall_time = self.replicator.get_wall_time(self.now);
