@@ -36,6 +36,7 @@ Each file records one design decision: the problem, the options with their figur
 - [Probes follow the traffic](probes.md)
 - [Slow servers lose their roles](slow-servers.md)
 - [Admission by queue delay](admission.md)
+- [A backlog after a fault, and the client's own traffic](backlog-or-surge.md)
 
 ## Managers and placement
 

@@ -159,3 +159,23 @@ fn known_issue_backlog_of_a_power_loss_exceeds_the_queue_of_a_client() {
     (benchmark.client_count, benchmark.rate_ops_per_s) = (1, 160_000);
     assert_no_failed_request(&plan);
 }
+
+#[test]
+fn many_clients_that_start_at_once_fail_no_request() {
+    let options = FleetOptions {
+        size: FleetSize::Small,
+        hardware: rushkv_sim::fleet::HardwareProfile::SmallMachines,
+        servers: Some(9),
+        partitions: Some(60),
+        clients: Some(1_500),
+        rate: Some(20_000),
+        duration: Some(3),
+        ..FleetOptions::default()
+    };
+    // These machines miss the latency targets of the scenario.
+    let report = run_plan(&Scenario::Fleet.create_plan(1, &options));
+    assert!(report.violation.iter().all(|violation| violation.kind == ViolationKind::MissedTarget));
+    let report = report.benchmark.unwrap();
+    assert_eq!(get_figure(&report, "failed_request_count"), 0.0, "{report}");
+    assert!(report.measurement.compute_summary().writes.latency.p99_ms < 3_000.0, "{report}");
+}
