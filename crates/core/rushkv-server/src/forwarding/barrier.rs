@@ -69,6 +69,10 @@ struct Flush {
 #[derive(Default)]
 pub(super) struct Barriers {
     barriers: BTreeMap<PartitionId, Barrier>,
+    /// The barriers that have or need a round. The others are visited only at `next_expiry_at`, because there can be hundreds.
+    flushing_partitions: BTreeSet<PartitionId>,
+    /// No forwarder expires or has been removed before this time.
+    next_expiry_at: Instant,
     flushes: BTreeMap<u64, Flush>,
 }
 
@@ -81,16 +85,18 @@ impl Barriers {
     /// Returns whether a flush is in progress, at either end.
     #[inline]
     pub(super) fn is_active(&self) -> bool {
-        !self.flushes.is_empty() || self.barriers.values().any(|barrier| barrier.round.is_some())
+        !self.flushes.is_empty() || !self.flushing_partitions.is_empty()
     }
 
     fn add_forwarder(&mut self, partition: PartitionId, address: &str, now: Instant) -> &mut Barrier {
+        self.next_expiry_at = self.next_expiry_at.min(now + FORWARDER_LIFETIME);
         let barrier = self.barriers.entry(partition).or_default();
         barrier.forwarders.insert(address.to_owned(), now + FORWARDER_LIFETIME);
         barrier
     }
 
     pub(super) fn remove_forwarder(&mut self, address: &str) {
+        self.next_expiry_at = Instant::ZERO;
         for Barrier { forwarders, round, .. } in self.barriers.values_mut() {
             forwarders.remove(address);
             round.iter_mut().for_each(|round| _ = round.pending_forwarders.remove(address));
@@ -146,6 +152,7 @@ impl Server {
         }
         barrier.needs_round |=
             barrier.round.as_ref().is_none_or(|round| round.started_at < header.received_at);
+        self.forwarding.barriers.flushing_partitions.insert(header.partition);
         false
     }
 
@@ -169,8 +176,14 @@ impl Server {
     /// Starts, repeats and ends the rounds, and removes the barriers without forwarders. Returns the time of the next removal.
     #[inline]
     pub(super) fn advance_barriers(&mut self, host: &mut dyn Host, is_tick: bool) -> Instant {
-        let mut deadline = Instant::NEVER;
-        for (partition, mut barrier) in std::mem::take(&mut self.forwarding.barriers.barriers) {
+        let Barriers { barriers, flushing_partitions, next_expiry_at, .. } = &mut self.forwarding.barriers;
+        let (mut partitions, mut deadline) = (std::mem::take(flushing_partitions), *next_expiry_at);
+        if self.now >= deadline {
+            partitions.extend(barriers.keys());
+            deadline = Instant::NEVER;
+        }
+        for partition in partitions {
+            let Some(mut barrier) = self.forwarding.barriers.barriers.remove(&partition) else { continue };
             self.finish_round(host, partition, &mut barrier);
             barrier.forwarders.retain(|_, expires_at| *expires_at > self.now);
             let starts_round = barrier.round.is_none() && std::mem::take(&mut barrier.needs_round);
@@ -191,8 +204,12 @@ impl Server {
                 }
             }
             deadline = barrier.forwarders.values().copied().fold(deadline, Instant::min);
+            if barrier.round.is_some() {
+                self.forwarding.barriers.flushing_partitions.insert(partition);
+            }
             self.forwarding.barriers.barriers.insert(partition, barrier);
         }
+        self.forwarding.barriers.next_expiry_at = deadline;
         deadline
     }
 
