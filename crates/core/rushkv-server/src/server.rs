@@ -366,6 +366,7 @@ impl Server {
                 self.monitor.reconfigurations.record_map(&self.replicator, partitions, self.now);
                 self.update_log_readers(host, change.has_store_changes);
                 partitions.iter().for_each(|&partition| self.waiting.wake_partition(partition));
+                self.waiting.wake_all_round_trips();
                 self.publish_routes(&change);
                 if !partitions.is_empty() {
                     self.publish_members(self.clients.subscribers.clone(), partitions.iter().copied());
@@ -391,6 +392,7 @@ impl Server {
         self.orphan_uncommitted_replies(host, partition);
         self.waiting.wake_whole_queue(Wait::LongQueue(partition));
         self.waiting.wake_whole_queue(Wait::Clocks);
+        self.waiting.wake_all_round_trips();
         self.wake_blocked_partition(partition);
         self.waiting.wake_partition(partition);
     }
@@ -590,6 +592,7 @@ impl Node for Server {
         self.start_item_returns(host);
         let export_deadline = self.exports.expire_idle(host, self.now);
         let phase_deadline = self.advance_phase(host);
+        self.wake_answered_writes();
         self.run_scheduled_connections(host);
         self.poll_map_confirmations(host);
         if self.store.is_write_throttled() {
@@ -601,6 +604,7 @@ impl Node for Server {
 
         self.process_notifications(host);
         let read_deadline = self.release_held_reads(host);
+        self.request_round_trips();
         // Prepares leave before client replies, because a write waits for the slowest of its backups.
         let replication_deadline = self.replicator.flush_output(host);
         let has_late_notifications = self.process_notifications(host);

@@ -5,7 +5,7 @@ use rushkv_types::{Instant, PartitionId};
 use super::peers::PeerIndex;
 
 /// The required followers of a primary.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct ReadGroup([u16; 4]);
 
 /// Fills the unused positions of a [`ReadGroup`].

@@ -36,6 +36,20 @@ impl Context {
             self.peers.queue_probe(peer, &self.clock);
         }
     }
+
+    /// Returns whether `peer` has answered a frame from after `arrival`, and otherwise probes it.
+    #[inline]
+    pub fn require_answer(&mut self, peer: PeerIndex, arrival: Instant) -> bool {
+        let monitor = &self.peers[peer].monitor;
+        if monitor.has_answered_since(arrival) {
+            return true;
+        }
+        if monitor.needs_probe_since(arrival) {
+            self.peers.queue_probe(peer, &self.clock);
+        }
+        self.record_activity(peer);
+        false
+    }
 }
 
 impl Primary {
@@ -101,14 +115,7 @@ impl Primary {
     fn probe_followers(&self, context: &mut Context, arrival: Instant) -> bool {
         let mut is_complete = true;
         for follower in self.iter_required() {
-            let monitor = &context.peers[follower.peer].monitor;
-            if !monitor.has_answered_since(arrival) {
-                if monitor.needs_probe_since(arrival) {
-                    context.peers.queue_probe(follower.peer, &context.clock);
-                }
-                context.record_activity(follower.peer);
-                is_complete = false;
-            }
+            is_complete &= context.require_answer(follower.peer, arrival);
         }
         is_complete
     }

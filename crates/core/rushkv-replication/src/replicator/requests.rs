@@ -180,6 +180,19 @@ impl Replicator {
         primary.require_round_trip(state, &mut self.context, arrival.time)
     }
 
+    /// Returns whether each member of `group` has answered a frame from after `arrival`.
+    #[inline]
+    pub fn has_group_answered(&self, group: ReadGroup, arrival: Arrival) -> bool {
+        group.iter_peers().all(|peer| self.context.peers[peer].monitor.has_answered_since(arrival.time))
+    }
+
+    /// Probes the members of `group` that have not answered a frame from after `arrival`. Call it before each
+    /// [`Self::flush_output`] until [`Self::has_group_answered`] is true.
+    #[inline]
+    pub fn request_round_trip(&mut self, group: ReadGroup, arrival: Arrival) {
+        group.iter_peers().for_each(|peer| _ = self.context.require_answer(peer, arrival.time));
+    }
+
     /// Records answered client requests, of which `slow_count` missed the latency target. Copies yield to them.
     #[inline]
     pub fn record_requests(&mut self, request_count: u64, slow_count: u64) {

@@ -260,7 +260,7 @@ impl Server {
             Route::Serve if self.is_inactive_for(header) => return self.refer_request(host, header),
             Route::Serve if let Some(wait) = self.check_holds(host, request) => return Some(wait),
             Route::Serve if self.refuse_new_data(host, request) => return None,
-            Route::Serve if !self.confirm_ttl_origin(request) => return Some(Wait::Route(*partition)),
+            Route::Serve if let Some(wait) = self.check_ttl_origin(request) => return Some(wait),
 
             Route::Serve if let Break(wait) = self.admit_watch(host, header) => return wait,
             Route::Serve if is_write && self.refuse_abandoned_write(host, request) => return None,
@@ -341,13 +341,6 @@ impl Server {
             self.log_answered_request(request);
         }
         wait
-    }
-
-    /// Returns whether `request` starts no TTL, or else whether the backups have confirmed the time since its arrival.
-    #[inline]
-    fn confirm_ttl_origin(&mut self, Request { header, commands, .. }: &Request<'_>) -> bool {
-        !commands.iter().any(|command| command.is_write() && command.may_start_ttl())
-            || self.replicator.confirm_ttl_origin(header.partition, header.ready_at)
     }
 
     #[inline]

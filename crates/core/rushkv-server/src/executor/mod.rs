@@ -9,4 +9,5 @@ pub(crate) mod execution;
 pub(crate) mod held_reads;
 pub(crate) mod request;
 pub(crate) mod tasks;
+mod ttl_writes;
 pub(crate) mod waiting;

@@ -15,7 +15,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::ControlFlow::Break;
 
 use hashbrown::hash_map::Entry;
-use rushkv_replication::{ReadGroup, SizeClass};
+use rushkv_replication::{Arrival, ReadGroup, SizeClass};
 use rushkv_resp::limits::MAX_VALUE_BYTES;
 use rushkv_resp::native::{DeclineReason, ReadMode};
 use rushkv_store::{KeyPage, Ticket};
@@ -69,15 +69,19 @@ pub(crate) enum Wait {
     ClockCheck(Slot),
     /// Another connection has an open watch, or the request yields between two steps. See [`crate::compat::lost_watches`].
     Watches,
+    /// The write may start a TTL. See [`super::ttl_writes`]. It is the last variant, so its queues are the last ones.
+    RoundTrip(ReadGroup),
 }
 
 impl Wait {
     /// Returns the reason that a refusal gives, as a predicate of "partition 7".
     pub(crate) fn describe_reason(self) -> &'static str {
         match self {
-            Self::Route(_) | Self::Confirmation(_) | Self::Forwarding(_) | Self::ClockCheck(_) => {
-                "is reconfiguring"
-            }
+            Self::Route(_)
+            | Self::Confirmation(_)
+            | Self::Forwarding(_)
+            | Self::ClockCheck(_)
+            | Self::RoundTrip(_) => "is reconfiguring",
             Self::WriteCapacity(_) => {
                 "is not accepting writes: it is overloaded, short of members or out of space"
             }
@@ -291,6 +295,34 @@ impl WaitingRequests {
     pub(crate) fn wake_clock_checks(&mut self) {
         let queues = self.queues.range(Wait::ClockCheck(0)..=Wait::ClockCheck(Slot::MAX));
         queues.map(|(&wait, _)| wait).collect::<Vec<_>>().into_iter().for_each(|wait| self.wake_queue(wait));
+    }
+
+    /// Iterates over the groups for whose round trip a write waits, each with the latest arrival of one.
+    #[inline]
+    pub(crate) fn iter_round_trips(&self) -> impl Iterator<Item = (ReadGroup, Arrival)> {
+        self.queues.iter().rev().map_while(|(wait, queue)| match wait {
+            Wait::RoundTrip(group) => Some((*group, queue.requests.back()?.header.ready_at)),
+            _ => None,
+        })
+    }
+
+    /// Retries the first writes of each group for which `is_due` is true.
+    #[inline]
+    pub(crate) fn wake_round_trips(&mut self, is_due: impl Fn(ReadGroup, Arrival) -> bool) {
+        let Some((first_group, _)) = self.iter_round_trips().last() else { return };
+        let drain_queue = |wait: &Wait, WaitQueue { requests, .. }: &mut WaitQueue| {
+            let Wait::RoundTrip(group) = *wait else { return false };
+            while let Some(request) = requests.pop_front_if(|first| is_due(group, first.header.ready_at)) {
+                self.runnable.push_back(request);
+            }
+            requests.is_empty()
+        };
+        self.queues.extract_if(Wait::RoundTrip(first_group).., drain_queue).for_each(drop);
+    }
+
+    /// Retries all writes that wait for a round trip, which may never end because their backups have changed or are silent.
+    pub(crate) fn wake_all_round_trips(&mut self) {
+        self.wake_round_trips(|_, _| true);
     }
 
     /// Returns whether the first request that waits for `wait` has arrived before `time`.
@@ -760,6 +792,7 @@ impl Server {
         let has_abandoned_requests = std::mem::take(&mut self.clients.has_abandoned_requests);
         self.check_blocked_requests(host);
         self.waiting.wake_whole_queue(Wait::Clocks);
+        self.waiting.wake_all_round_trips();
         let is_abandoned = |request: &ParkedRequest| {
             has_abandoned_requests && self.clients.get_connection(request.header.origin.connection).is_none()
         };

@@ -79,6 +79,7 @@ impl From<Wait> for DelayCause {
             Wait::Route(_)
             | Wait::Forwarding(_)
             | Wait::Confirmation(_)
+            | Wait::RoundTrip(_)
             | Wait::Clocks
             | Wait::ClockCheck(_) => Self::Reconfiguration,
             Wait::WriteCapacity(_) | Wait::LearnerPacing(..) => Self::Backpressure,

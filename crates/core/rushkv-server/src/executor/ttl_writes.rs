@@ -1,0 +1,43 @@
+//! Writes that may start a TTL, and therefore wait for a round trip to the backups.
+//!
+//! Only the backups' clocks can show that both local clocks have stopped. The writes of all partitions with the same backups
+//! share one queue, so the wait needs no replica. That queue only decides when a write is attempted again: each attempt checks
+//! the round trip for its own partition. See `journal/ttl-round-trip.md`.
+
+use crate::Server;
+use crate::executor::request::Request;
+use crate::executor::waiting::Wait;
+
+impl Server {
+    /// Returns the reason to wait if `request` may start a TTL, and the backups have not confirmed the time since its arrival.
+    #[inline]
+    pub(crate) fn check_ttl_origin(
+        &mut self,
+        Request { header, commands, .. }: &Request<'_>,
+    ) -> Option<Wait> {
+        let (partition, arrival) = (header.partition, header.ready_at);
+        if !commands.iter().any(|command| command.is_write() && command.may_start_ttl()) {
+            return None;
+        }
+        match self.replicator.find_read_group(partition, arrival) {
+            Some(group) if !self.replicator.has_group_answered(group, arrival) => {
+                Some(Wait::RoundTrip(group))
+            }
+            _ => (!self.replicator.confirm_ttl_origin(partition, arrival)).then_some(Wait::Route(partition)),
+        }
+    }
+
+    /// Retries the writes whose round trip has ended.
+    #[inline]
+    pub(crate) fn wake_answered_writes(&mut self) {
+        self.waiting.wake_round_trips(|group, arrival| self.replicator.has_group_answered(group, arrival));
+    }
+
+    /// Starts the round trips for the writes that wait. It must precede the flush of the replicator.
+    #[inline]
+    pub(crate) fn request_round_trips(&mut self) {
+        for (group, arrival) in self.waiting.iter_round_trips() {
+            self.replicator.request_round_trip(group, arrival);
+        }
+    }
+}
