@@ -10,11 +10,12 @@ const MIN_PAUSE: Duration = Duration::from_millis(25);
 ///
 /// All accusations use this clock, so a server does not blame its peers for its own pause.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct RunTime(Duration);
+pub(crate) struct RunTime(Instant);
 
 impl std::ops::Add<Duration> for RunTime {
     type Output = Self;
 
+    #[inline]
     fn add(self, duration: Duration) -> Self {
         Self(self.0 + duration)
     }
@@ -23,8 +24,9 @@ impl std::ops::Add<Duration> for RunTime {
 impl std::ops::Sub for RunTime {
     type Output = Duration;
 
+    #[inline]
     fn sub(self, earlier: Self) -> Duration {
-        self.0.saturating_sub(earlier.0)
+        self.0 - earlier.0
     }
 }
 

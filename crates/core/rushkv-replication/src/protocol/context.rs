@@ -8,6 +8,7 @@ use rushkv_types::{ClusterMap, Duration, FeatureVersion, Instant, Member, Partit
 
 use super::peers::{PeerIndex, Peers};
 use super::read_states::ReadStates;
+use super::watch_list::WatchList;
 use crate::clock::{Clock, RunTime};
 use crate::cluster::confirmation::ManagerConfirmation;
 use crate::cluster::manager_link::ManagerLink;
@@ -47,8 +48,7 @@ pub(crate) struct Context {
     pub pieces: PieceQueue,
     pub memory_use: MemoryUse,
     pub health: ServerHealth,
-    /// The partitions that the next tick visits. All others cost nothing per tick.
-    pub watched: Vec<PartitionId>,
+    pub watched: WatchList,
     /// The primaries that wait for a lease or a fence.
     pub header_waiters: Vec<PartitionId>,
     /// The end of the earliest fence that a primary waits for.
@@ -87,7 +87,7 @@ impl Context {
             health: ServerHealth::default(),
             header_waiters: Vec::new(),
             wake_at: Instant::NEVER,
-            watched: Vec::new(),
+            watched: WatchList::default(),
             catch_up_budget: 0,
             swap_pacer: StartPacer::new(SWAP_INTERVAL),
             copy_pacer: StartPacer::new(COPY_INTERVAL),

@@ -39,3 +39,4 @@ mod succession;
 mod supersession;
 mod unacknowledged;
 pub(crate) mod validation;
+mod watch_list;

@@ -213,21 +213,29 @@ impl Primary {
         self.announce_commit(state, context);
         if self.is_serving {
             context.notify_server(Notification::Committed { partition: state.partition, version });
+            if self.is_settled(state) && !self.has_held_request() {
+                self.lag = None;
+                context.watched.cancel_tick(state.partition);
+            }
         }
+    }
+
+    /// Returns whether all entries have committed, and no change of the members or comparison is in progress.
+    #[inline]
+    fn is_settled(&self, state: &ReplicaState) -> bool {
+        state.log.get_last().version == state.commit_version
+            && !state.needs_review
+            && self.comparison.is_none()
+            && self.followers.iter().all(Progress::is_required)
     }
 
     /// Runs the primary's timers, and returns whether it needs another tick.
     pub fn run_tick(&mut self, state: &mut ReplicaState, context: &mut Context) -> bool {
-        let is_idle = state.log.get_last().version == state.commit_version;
-        // The usual case under load: the writes that caused this tick have committed.
-        if is_idle
-            && !state.needs_review
-            && self.comparison.is_none()
-            && self.followers.iter().all(Progress::is_required)
-        {
+        if self.is_settled(state) {
             self.lag = None;
             return self.release_held_requests(state, context);
         }
+        let is_idle = state.log.get_last().version == state.commit_version;
         let mut has_work = !is_idle;
         for follower in &mut self.followers {
             has_work |= follower.drive_stream(state, context);

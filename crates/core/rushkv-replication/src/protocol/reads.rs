@@ -169,7 +169,7 @@ impl Primary {
     /// Tells the server if its held requests can proceed, and returns whether any still wait.
     #[inline]
     pub fn release_held_requests(&mut self, state: &mut ReplicaState, context: &mut Context) -> bool {
-        if self.held_arrival.is_none() && self.unanswered_arrival.is_none() && !self.has_held_write {
+        if !self.has_held_request() {
             return false;
         }
         let is_covered =
@@ -188,6 +188,11 @@ impl Primary {
         if is_covered || is_answered || has_capacity {
             context.notify_server(Notification::RouteChanged(state.partition));
         }
+        self.has_held_request()
+    }
+
+    #[inline]
+    pub fn has_held_request(&self) -> bool {
         self.held_arrival.is_some() || self.unanswered_arrival.is_some() || self.has_held_write
     }
 }

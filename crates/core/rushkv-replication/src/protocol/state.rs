@@ -70,7 +70,6 @@ pub(crate) struct ReplicaState {
     pub last_backup_read: Option<(Instant, EntryId)>,
     /// The last entry that this server appended before a demotion, while its outcome is unknown.
     pub unresolved_entry: Option<EntryId>,
-    pub is_watched: bool,
     pub needs_review: bool,
     /// The partition is in [`Context::header_waiters`].
     pub is_awaiting_header: bool,
@@ -215,10 +214,8 @@ impl ReplicaState {
 
     /// Makes the next tick visit this replica.
     #[inline]
-    pub fn request_tick(&mut self, context: &mut Context) {
-        if !std::mem::replace(&mut self.is_watched, true) {
-            context.watched.push(self.partition);
-        }
+    pub fn request_tick(&self, context: &mut Context) {
+        context.watched.add_partition(self.partition);
     }
 
     /// Makes the server retry its held reads at the next tick or confirmation by the manager. It asks the manager to

@@ -10,10 +10,8 @@ impl Replicator {
         if std::mem::take(&mut context.memory_use).unacknowledged_bytes > 0 {
             context.peers.reset_unacknowledged_bytes();
         }
-        for index in 0..context.watched.len() {
-            let Some(Replica { state, role }) = self.replicas.get_mut(context.watched[index]) else {
-                continue;
-            };
+        for partition in context.watched.list_partitions() {
+            let Some(Replica { state, role }) = self.replicas.get_mut(partition) else { continue };
             if state.log_start.is_some() {
                 context.memory_use.log_replica_bytes += state.log.get_bytes_after(state.applied_version);
                 context.memory_use.log_replica_count += 1;

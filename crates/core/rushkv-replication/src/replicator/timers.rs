@@ -106,15 +106,10 @@ impl Replicator {
 
     fn tick_replicas(&mut self) {
         let context = &mut self.context;
-        let mut watched = std::mem::take(&mut context.watched);
-        watched.retain(|&partition| {
-            self.replicas.get_mut(partition).is_some_and(|replica| {
-                replica.state.is_watched = replica.run_tick(context);
-                replica.state.is_watched
-            })
-        });
-        watched.append(&mut context.watched);
-        context.watched = watched;
+        for partition in context.watched.take_partitions() {
+            let has_work = self.replicas.get_mut(partition).is_some_and(|replica| replica.run_tick(context));
+            context.watched.finish_tick(partition, has_work);
+        }
     }
 
     /// Classifies this server and its peers. On a change, it watches all replicas and returns true.
