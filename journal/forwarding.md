@@ -44,8 +44,25 @@ The first rule guessed from sizes: a burst of several requests and 512 bytes mig
 | **redis-py: refuse until it repeats a request alone** | Chosen. One more `TRYAGAIN`, which it repeats at once |
 
 Both rules need the library's name, because equal bytes call for opposite replies to ioredis and redis-py. The size heuristic is deleted. That was a mistake:
-it also protected clients without a name, which is now a known issue. The hold also never ends a run if `--reply-timeout` is shorter than it.
+it also protected clients without a name.
 A held request at first got `TIMEDOUT` instead of `TRYAGAIN`, because a write waited behind it; the library workload under drains found that.
+
+### Clients without a name
+
+Two scripts showed the regression: an applied write followed by `MOVED`, and a new primary that executed the rest of a redirected pipeline.
+
+| Option | Result |
+|---|---|
+| Restore the size heuristic for them | Not built. A pipeline whose first segment has one request stays unprotected |
+| Treat them as redis-rs | A request for another slot ends its pipeline, but not that of redis-py |
+| Treat them as redis-py | Two equal requests end its pipeline, and those are common in a pipeline of redis-rs |
+| **Apply the rules of all libraries, and accept only silence as the end of a redirected pipeline** | Chosen. The fast rule is now the one that needs a name |
+
+After a planned change, a connection with concurrent requests gets `TIMEDOUT` there instead of `TRYAGAIN`, because an unnamed ioredis would let later writes pass. The cost for an unknown library is
+one delay of 250 ms and one `TIMEDOUT` when a request behind a write of its slot cannot be forwarded, such as the next `BLPOP` or `WATCH` of a loop. Jedis and Lettuce keep the fast rule; neither was run.
+
+A `--reply-timeout` below the hold ended requests one by one, and a first repair skipped the hold, which let two pauses duplicate a pipeline. A shorter silence would fall below TCP's retransmission timeout,
+so the server refuses values below 500 ms.
 
 ## What went wrong
 

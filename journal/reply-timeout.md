@@ -66,6 +66,21 @@ That was reverted, because a library that sends again without stating its name w
 
 go-redis has one deadline for all replies of a pipeline. A pipeline that advances for over 5 s has the bytes of a bulk load, and even its refusal could take that long.
 
+## Short pipelines of slow writes
+
+That argument does not cover a pipeline that has arrived whole. A server bounds it by its hold timeout of 4 s, but the proxy let 60 writes of 100 ms advance for 6 s.
+
+| Option | Outcome |
+|---|---|
+| A deadline for connections named go-redis | Rejected. Its name can be disabled |
+| A deadline from the latest read | Rejected. It fails the last megabytes of a slow bulk load, and backpressure postpones it |
+| A deadline from the time at which the connection was last idle | Rejected. A shared connection may never be idle |
+| **Replies restart the timeout only for 2.25 s after the input was last drained** | Chosen. After 250 ms the proxy reads ahead, and exempts more than 4,096 requests or 8 MiB as a bulk load |
+
+The libraries in `rushkv-session/src/library.rs` are exempt too.
+
+The test with 20 connections of one long write each cannot pass beside the reply timeout, because the last one gets no reply for 2 s. With three writes each it fails too: the queue of long requests does not alternate among connections.
+
 ## Found by the full swarm
 
 - **An expired fence was taken for an answer** (1 of 48,000 seeds). After a suspension, the partition refused the fence as expired. That refusal is not logged, the client released the slot, and the write committed after a later read.

@@ -38,7 +38,7 @@ pub use frontend::single_shard::execute_single_shard_command;
 pub use frontend::users::{InvalidPasswordHash, PasswordHash, SALT_BYTES, User, UserRole};
 pub use rushkv_session::DEFAULT_USER_NAME;
 pub use server::Server;
-pub use settings::{DEFAULT_REPLY_TIMEOUT, ServerSettings};
+pub use settings::{DEFAULT_REPLY_TIMEOUT, MIN_SERVER_REPLY_TIMEOUT, ServerSettings};
 
 /// A hash map whose iteration order depends only on its seed and its history.
 type HashMap<K, V> = hashbrown::HashMap<K, V, foldhash::fast::FixedState>;

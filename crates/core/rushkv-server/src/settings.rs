@@ -19,6 +19,8 @@ const FIXED_MEMORY_BYTES: usize = 48 << 20;
 /// The default of [`ServerSettings::reply_timeout`], and of the proxy. Jedis sends a request again after 2 s without a
 /// reply, and redis-py and go-redis after 5 s.
 pub const DEFAULT_REPLY_TIMEOUT: Duration = Duration::from_millis(1_500);
+/// The smallest [`ServerSettings::reply_timeout`] that permits the default [`ServerSettings::pipeline_silence`].
+pub const MIN_SERVER_REPLY_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// The settings of a [`crate::Server`].
 #[derive(Clone, Debug)]
@@ -51,6 +53,8 @@ pub struct ServerSettings {
     pub max_turn_duration: Duration,
     /// How long a RESP pipeline with a write may wait for its next reply. It must be below the clients' timeouts.
     pub reply_timeout: Duration,
+    /// The time without input that ends a pipeline whose requests the server holds. At most half of `reply_timeout`.
+    pub pipeline_silence: Duration,
     /// How long any request may wait before it is refused with `TRYAGAIN`.
     pub hold_timeout: Duration,
     /// The age from which a write of a stock client is late. It must be below the clients' timeouts.
@@ -85,6 +89,8 @@ impl ServerSettings {
             max_requests_per_turn: 1024,
             max_turn_duration: Duration::from_micros(500),
             reply_timeout: DEFAULT_REPLY_TIMEOUT,
+            // It exceeds TCP's retransmission timeout of 200 ms, and fits into a stop.
+            pipeline_silence: MIN_SERVER_REPLY_TIMEOUT / 2,
             // redis-py and go-redis re-send a request after 5 s without a reply.
             hold_timeout: Duration::from_secs(4),
             // The documented timeouts of stock clients are 1 s. The rest covers transit, and the part of a freeze that

@@ -303,6 +303,7 @@ impl Cluster {
         settings.write_timeout = Duration::from_millis(tuning.write_timeout_ms);
         settings.reply_timeout =
             tuning.reply_timeout_ms.map_or(settings.hold_timeout * 3 / 8, Duration::from_millis);
+        settings.pipeline_silence = settings.pipeline_silence.min(settings.reply_timeout / 2);
         settings
     }
 }

@@ -8,13 +8,14 @@ use std::rc::Rc;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
-use rushkv_client::ReplyAllowance;
+use rushkv_client::{Client, ReplyAllowance};
 use rushkv_commands::resolve_command;
 use rushkv_resp::limits::MAX_UNAUTHENTICATED_BYTES;
 use rushkv_resp::{ParsedRequest, RequestParser, split_arguments};
 use rushkv_runtime::read_clock;
 use rushkv_session::{
-    AUTHENTICATION_TIMEOUT, PIPELINE_INPUT_BYTES, Pressure, ResendRisk, UnfinishedWork, get_max_request_bytes,
+    AUTHENTICATION_TIMEOUT, PIPELINE_INPUT_BYTES, Pressure, ResendRisk, UnfinishedWork,
+    get_max_request_bytes, may_repeat_slow_pipeline,
 };
 use rushkv_types::Instant;
 use tokio::io::{AsyncRead, AsyncWrite};
@@ -25,6 +26,7 @@ use super::blocking::{BlockingPhase, InputState};
 use super::budget::{MemoryAccount, Usage};
 use super::input_monitor::InputMonitor;
 use super::pauses::{detect_recent_pause, detect_recent_stop};
+use super::pipeline_duration::PipelineDuration;
 use super::session::{Dispatch, Session};
 use super::socket::{CHUNK_BYTES, Socket};
 use super::stop_signal::{StopListener, StopSignal};
@@ -128,6 +130,7 @@ struct Connection<Stream> {
     has_compared_clocks: bool,
     authentication_timer: AuthenticationTimer,
     resend_risk: ResendRisk,
+    pipeline_duration: PipelineDuration,
     /// The time since which the client has waited for its next reply.
     waiting_since: Instant,
     /// When the client last restarted the reply timeout of the calls.
@@ -158,6 +161,7 @@ pub async fn serve_connection(
         has_compared_clocks: false,
         authentication_timer: AuthenticationTimer::default(),
         resend_risk: ResendRisk::default(),
+        pipeline_duration: PipelineDuration::default(),
         waiting_since: read_clock(),
         progress_reported_at: Instant::ZERO,
         admission: Admission::default(),
@@ -194,6 +198,7 @@ impl<Stream: AsyncRead + AsyncWrite + Unpin> Connection<Stream> {
             self.refuse_abandoned_writes().await;
             self.is_stopping = self.stop_listener.is_stopping();
             let now = read_clock();
+            let is_waiting = self.limit_pipeline_duration(now)? || is_waiting;
             let stop =
                 if self.must_withhold_replies() { Stop::NeedsInput } else { self.execute_input(limits, now) };
             self.session.requests.metrics.finish_pass();
@@ -205,6 +210,9 @@ impl<Stream: AsyncRead + AsyncWrite + Unpin> Connection<Stream> {
             if let Stop::Exclusive(request) = stop {
                 // Boxing the rare path keeps the future of an idle connection small.
                 Box::pin(self.execute_exclusive_request(&request)).await?;
+                if request.can_block {
+                    self.pipeline_duration.restart_timer(read_clock());
+                }
                 continue;
             }
             if self.detect_drained_input().await? {
@@ -224,7 +232,8 @@ impl<Stream: AsyncRead + AsyncWrite + Unpin> Connection<Stream> {
                 Stop::NeedsInput => has_input_memory,
                 _ if self.socket.is_write_blocked => input_bytes < limits.blocked_input_bytes,
                 _ => {
-                    input_bytes < self.admission.input.get_read_ahead_bytes(now)
+                    (input_bytes < self.admission.input.get_read_ahead_bytes(now)
+                        || self.pipeline_duration.needs_read_ahead(now) && self.has_pipeline_timeout())
                         && self.account.permits_observation()
                 }
             };
@@ -236,7 +245,8 @@ impl<Stream: AsyncRead + AsyncWrite + Unpin> Connection<Stream> {
             // Neither a call nor the client may wake this connection again.
             let needs_timer = !has_reply_memory
                 || pressure == Pressure::Moderate && self.socket.is_write_blocked && !has_input_room;
-            self.wait_for_progress(should_read, needs_memory, needs_timer).await?;
+            let is_input_drained = stop == Stop::NeedsInput && !self.has_unread_input;
+            self.wait_for_progress(should_read, needs_memory, needs_timer, is_input_drained).await?;
         }
     }
 
@@ -308,6 +318,22 @@ impl<Stream: AsyncRead + AsyncWrite + Unpin> Connection<Stream> {
         }
     }
 
+    /// Returns whether the library may repeat a write because of the total duration of its pipeline.
+    fn has_pipeline_timeout(&self) -> bool {
+        self.resend_risk.has_write() && may_repeat_slow_pipeline(&self.session.state.library_name)
+    }
+
+    /// Returns whether replies no longer restart the reply timeout. Once that has elapsed, the rest of the pipeline fails.
+    fn limit_pipeline_duration(&mut self, now: Instant) -> io::Result<bool> {
+        let is_exhausted = self.pipeline_duration.is_exhausted(now)
+            && self.has_pipeline_timeout()
+            && self.socket.tcp_state.count_unread_bytes()? == 0;
+        self.session.requests.has_timed_out = is_exhausted
+            && (self.session.client.as_ref().and_then(Client::get_default_reply_timeout))
+                .is_some_and(|timeout| now - self.waiting_since >= timeout);
+        Ok(is_exhausted)
+    }
+
     /// Gives the next calls the rest of the reply timeout, if they may share a pipeline with a write. `is_waiting` states that
     /// the client has all replies before an unanswered request.
     fn update_reply_timeout(&mut self, is_waiting: bool, now: Instant) {
@@ -367,6 +393,7 @@ impl<Stream: AsyncRead + AsyncWrite + Unpin> Connection<Stream> {
             input.len(),
             now,
         );
+        let mut request_count = 0;
         let stop = loop {
             if session.is_closing
                 || output.get_byte_count() >= limits.output_bytes
@@ -409,8 +436,11 @@ impl<Stream: AsyncRead + AsyncWrite + Unpin> Connection<Stream> {
                     session.is_closing = true;
                 }
             }
+            request_count += 1;
             session.requests.collect_replies(output);
         };
+        request_count += usize::from(matches!(stop, Stop::Exclusive(_)));
+        self.pipeline_duration.record_execution(request_count, offset);
         match stop {
             Stop::NeedsInput => self.admission.input.end_backlog(),
             _ => self
@@ -495,18 +525,19 @@ impl<Stream: AsyncRead + AsyncWrite + Unpin> Connection<Stream> {
     }
 
     /// Waits until bytes have been transferred, a call has finished or, if `needs_memory`, there is spare memory. If
-    /// `needs_timer`, it waits for at most [`PRESSURE_CHECK_INTERVAL`].
+    /// `needs_timer`, it waits for at most [`PRESSURE_CHECK_INTERVAL`]. `is_input_drained` states that no request waits for its start.
     async fn wait_for_progress(
         &mut self,
         should_read: bool,
         needs_memory: bool,
         needs_timer: bool,
+        is_input_drained: bool,
     ) -> io::Result<()> {
         self.authentication_timer.update_state(self.session.is_authenticated());
         let mut spare_memory = needs_memory.then(|| Box::pin(self.account.wait_for_spare_memory()));
         let check_interval = if self.is_stopping { CLOSE_CHECK_INTERVAL } else { PRESSURE_CHECK_INTERVAL };
         let mut check_timer = (needs_timer || self.is_stopping).then(|| Box::pin(sleep(check_interval)));
-        let mut read_bytes = 0;
+        let (mut read_bytes, was_write_blocked) = (0, self.socket.is_write_blocked);
         let is_idle = self.session.requests.is_empty() && self.socket.input.get_bytes().is_empty();
         poll_fn(|context| {
             self.authentication_timer.check_timeout(context)?;
@@ -525,7 +556,19 @@ impl<Stream: AsyncRead + AsyncWrite + Unpin> Connection<Stream> {
         .await?;
         if read_bytes > 0 {
             let is_idle = is_idle && self.socket.output.get_byte_count() == 0;
-            self.resend_risk.record_input(read_bytes, is_idle, read_clock());
+            let now = read_clock();
+            self.resend_risk.record_input(read_bytes, is_idle, now);
+            if is_idle {
+                self.pipeline_duration = PipelineDuration::default();
+            }
+            // A client that shares its connection may never be idle.
+            if is_idle || is_input_drained {
+                self.pipeline_duration.restart_timer(now);
+            }
+            self.pipeline_duration.record_input(read_bytes);
+        }
+        if was_write_blocked {
+            self.pipeline_duration.restart_timer(read_clock());
         }
         self.has_unread_input = read_bytes == CHUNK_BYTES;
         // A long pipeline must not delay the other connections, or the sending of its own calls.

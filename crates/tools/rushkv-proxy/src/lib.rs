@@ -23,6 +23,7 @@ mod local_peer;
 mod metrics;
 mod multi_key;
 mod pauses;
+mod pipeline_duration;
 mod requests;
 mod scripts;
 mod session;

@@ -19,6 +19,7 @@ use super::metrics::{RequestTiming, ThreadMetrics};
 use super::multi_key::{MergePlan, PartResults, SplitRequest};
 use super::socket::Output;
 
+pub const PIPELINE_TIMEOUT_REASON: &str = "its pipeline has lasted too long (see --reply-timeout)";
 const MIN_BACKLOG_STEP_COUNT: usize = 256;
 /// The most shed commands that one step stands for. Their replies take memory only once it is the oldest.
 const MAX_SHED_RUN_LENGTH: u32 = 1024;
@@ -47,6 +48,8 @@ pub struct Requests {
     /// Whether a write without `RKV.ONCE` has started since the connection last cleared this, and the same for a read.
     pub has_new_write: bool,
     pub has_new_read: bool,
+    /// Whether the pipeline has lasted too long, so that no further call may start. See [`super::pipeline_duration`].
+    pub has_timed_out: bool,
     /// The number of commands that the cluster has answered.
     pub finished_count: u64,
     /// Whether the last command is an `RKV.ONCE`.
@@ -66,6 +69,7 @@ impl Requests {
             failed_slots: FailedSlots::default(),
             has_new_write: false,
             has_new_read: false,
+            has_timed_out: false,
             finished_count: 0,
             is_last_repeatable: false,
         }
@@ -168,23 +172,28 @@ impl Requests {
         allowance: ReplyAllowance,
     ) -> bool {
         self.pipeline.shrink_tables();
+        if self.has_timed_out {
+            self.fail_oldest_batch(PIPELINE_TIMEOUT_REASON);
+            return true;
+        }
         let is_resp3 = protocol == Protocol::Resp3;
         let has_memory = self.pipeline.send_batches(allowance, |request, batch| {
             let flow = Some(Flow { id, call_count: self.sender.strong_count() - 1 });
             client.submit_batch(Request { is_resp3, flow, ..request }, batch, &self.sender)
         });
         if !has_memory && client.reply_timeout.is_some_and(|timeout| timeout.is_zero()) {
-            let error =
-                CallError::NotApplied(Cause::TimedOut("the proxy has no memory for the reply".to_owned()));
-            self.pipeline.send_batches(
-                ReplyAllowance { total_bytes: 0, oldest_bytes: usize::MAX },
-                |_, id| {
-                    _ = self.sender.send((id, Err(error.clone())));
-                    None
-                },
-            );
+            self.fail_oldest_batch("the proxy has no memory for the reply");
         }
         has_memory
+    }
+
+    /// Lets the batch of the oldest request time out for `reason`, unless it has been sent.
+    #[cold]
+    fn fail_oldest_batch(&mut self, reason: &str) {
+        self.pipeline.send_batches(ReplyAllowance { total_bytes: 0, oldest_bytes: usize::MAX }, |_, id| {
+            _ = self.sender.send((id, Err(CallError::NotApplied(Cause::TimedOut(reason.to_owned())))));
+            None
+        });
     }
 
     /// Records the results of all finished calls. It is ready if there was one.

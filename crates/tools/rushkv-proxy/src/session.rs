@@ -22,7 +22,7 @@ use super::key_counts::{WINDOW_KEY_COUNT, execute_long_count, is_long_count};
 use super::keyspace::Keyspace;
 use super::metrics::ThreadMetrics;
 use super::multi_key::SplitRequest;
-use super::requests::Requests;
+use super::requests::{PIPELINE_TIMEOUT_REASON, Requests};
 use super::scripts::{declare_first_key, expand_script};
 use super::transactions::{is_exclusive_transaction, summarize_transaction};
 use super::watches::WatchSession;
@@ -140,6 +140,9 @@ impl Session {
                 self.state.record_refusal();
                 match command.spec.name {
                     "exec" => self.start_command(command, frame),
+                    _ if self.requests.has_timed_out => {
+                        Err(format!("TIMEDOUT {PIPELINE_TIMEOUT_REASON}; the command was not applied").into())
+                    }
                     _ => Err("TIMEDOUT an earlier command in its slot has failed; it was not applied".into()),
                 }
             }
@@ -171,9 +174,10 @@ impl Session {
     }
 
     fn follows_failure(&self, command: Command<'_>) -> bool {
-        let failed_slots = &self.requests.failed_slots;
-        !failed_slots.is_empty()
-            && self.summarize_command(command).0.into_iter().any(|slot| failed_slots.contains_slot(slot))
+        let Requests { failed_slots, has_timed_out, .. } = &self.requests;
+        (*has_timed_out || !failed_slots.is_empty())
+            && (self.summarize_command(command).0.into_iter())
+                .any(|slot| *has_timed_out || failed_slots.contains_slot(slot))
     }
 
     /// Refuses all later writes, and aborts an open transaction.

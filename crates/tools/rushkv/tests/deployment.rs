@@ -38,6 +38,7 @@ fn invalid_options_are_refused_before_anything_is_created() {
         ("--listen 7000 --peer-listen 127.0.0.1:2", "expected HOST:PORT"),
         (&format!("{loopback} --memory 1MiB"), "expected at least 128MiB"),
         (&format!("{loopback} --min-eviction-timeout 9000"), "exceeds max-eviction-timeout"),
+        (&format!("{loopback} --reply-timeout 350"), "reply-timeout 350ms is below 500ms"),
         (&format!("{loopback} --log-level verbose"), "the level is \"verbose\", expected"),
         (&format!("{loopback} --min-copy-rate 1GiB/s"), "min-copy-rate 1.0 GiB exceeds max-copy-rate"),
         (&format!("{loopback} --managers 127.0.0.1:3"), "managers lists 127.0.0.1:3 twice"),

@@ -1,10 +1,10 @@
 //! The reply timeout, and the fences of uncertain writes.
 
-use rushkv_client::{CallError, FenceTable, Request};
+use rushkv_client::{CallError, FenceTable, Flow, Request};
 use rushkv_commands::PopSource;
 use rushkv_resp::encode_request;
 use rushkv_resp::native::{Batch, DOUBTFUL_EXPIRY_REASON};
-use rushkv_types::{Duration, FeatureVersion, compute_slot, get_partition};
+use rushkv_types::{Duration, FeatureVersion, PartitionId, compute_slot, get_partition, get_slot_range};
 
 use crate::cluster::{Cluster, PARTITION_COUNT};
 
@@ -30,6 +30,29 @@ fn write_fails_at_the_reply_timeout_if_its_primary_is_silent_or_holds_it() {
         assert!(matches!(cluster.results[write], Some(Err(CallError::Uncertain(_)))));
         assert_eq!(cluster.client.get_call_count(), 0);
     }
+}
+
+#[test]
+fn backlog_outlasts_the_reply_timeout_while_its_flow_gets_replies() {
+    let mut cluster = start_cluster(&FenceTable::default());
+    cluster.servers[2].is_slow = true;
+    let slot = get_slot_range(PartitionId(2), PARTITION_COUNT).start;
+    for call_count in 0..5_000 {
+        let (flow, commands) = (Some(Flow { id: 1, call_count }), format!("2 {call_count}"));
+        let commands = commands.as_bytes();
+        cluster.submit_request(Request { slot, is_write: true, flow, commands, ..Request::default() });
+    }
+    let mut finished_count = 0;
+    for elapsed_ms in (0..6_000).step_by(100) {
+        cluster.advance_time(100);
+        let former_count = std::mem::replace(&mut finished_count, cluster.results.iter().flatten().count());
+        assert!(elapsed_ms > 2 * REPLY_TIMEOUT_MS || finished_count < 5_000, "the backlog is too short");
+        // The proxy does so.
+        if finished_count > former_count {
+            cluster.client.record_progress(cluster.now, 1);
+        }
+    }
+    assert!(cluster.results.iter().all(|result| matches!(result, Some(Ok(_)))));
 }
 
 #[test]

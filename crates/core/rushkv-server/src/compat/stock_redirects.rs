@@ -10,11 +10,6 @@ use crate::frontend::topology::split_address;
 /// The time for which a backup must have left a probe unanswered to count as unreachable.
 const MIN_SILENCE_DURATION: Duration = Duration::from_secs(1);
 
-/// Returns whether `library_name` is one of `names`. A framework may append its own name.
-pub(crate) fn matches_library(library_name: &str, names: &[&str]) -> bool {
-    names.iter().any(|name| library_name.starts_with(name))
-}
-
 impl Server {
     /// Returns whether the managers and all backups of a partition that this server leads have stopped answering.
     /// The cluster has then probably moved that partition, and this server cannot learn it. The primary of a partition

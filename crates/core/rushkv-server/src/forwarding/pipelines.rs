@@ -4,16 +4,16 @@
 //!   such a pipeline never extends beyond a run.
 //! - A *burst* is the input up to a point at which the server has read and parsed all that has arrived. Its requests were in flight
 //!   together. A pipeline can extend beyond a burst if a TCP segment ends exactly with a request, and the next one is late.
-//! - That matters for the libraries of [`RetryStyle`], whose pipelines continue until there is evidence of their end.
+//! - So, except with [`RetryStyle::Immediate`], a pipeline continues until there is evidence of its end.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use rushkv_commands::Command;
+use rushkv_session::RetryStyle;
 use rushkv_types::driver::{ConnectionId, Host};
 use rushkv_types::{Duration, Instant, Slot};
 
 use crate::Server;
-use crate::compat::stock_redirects::matches_library;
 use crate::executor::execution::Submission;
 use crate::executor::request::Destination;
 
@@ -26,30 +26,7 @@ const MAX_PIPELINE_DURATION: Duration = Duration::from_secs(5);
 /// The number of refused requests that are compared with the next one. Threads that share a pool interleave their retries.
 const MAX_CHECKSUM_COUNT: usize = 16;
 /// The memory of one slot in the tables of [`Pipelines`].
-const SLOT_ENTRY_BYTES: usize = 32;
-
-/// How a library repeats a pipeline in which a request has got a retryable error.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum RetryStyle {
-    /// It repeats all requests, which have one slot. So a run must not have both an applied write and such an error.
-    WholePipeline,
-    /// It repeats the failed requests one at a time, after the last reply. So no later request of their slot may be executed.
-    FailedRequests,
-    /// It repeats each request at once, or is unknown. Its pipelines end with their bursts.
-    Unknown,
-}
-
-impl RetryStyle {
-    pub(super) fn from_library_name(name: &str) -> Self {
-        if matches_library(name, &["redis-rs"]) {
-            Self::WholePipeline
-        } else if matches_library(name, &["redis-py", "valkey-py"]) {
-            Self::FailedRequests
-        } else {
-            Self::Unknown
-        }
-    }
-}
+const SLOT_ENTRY_BYTES: usize = 64;
 
 /// The relation of a request with keys to the earlier ones of its RESP connection.
 #[derive(Clone, Copy, Debug)]
@@ -76,7 +53,7 @@ impl PipelinePosition {
 
     /// Returns whether the request may share a pipeline with an earlier write of its run.
     pub(super) fn continues_written_pipeline(self, style: RetryStyle) -> bool {
-        if style == RetryStyle::WholePipeline { self.follows_write } else { self.follows_write_in_burst }
+        if style.may_repeat_applied_writes() { self.follows_write } else { self.follows_write_in_burst }
     }
 }
 
@@ -98,8 +75,8 @@ struct Rejection {
     first_repeated_number: u64,
     /// Whether any of the rejected requests is a write.
     has_write: bool,
-    /// The run and the time of the latest retryable error, apart from those that the rejection itself has caused.
-    latest_error: Option<(u32, Instant)>,
+    /// The request and the time of the latest retryable error, apart from those that the rejection itself has caused.
+    latest_error: Option<(PipelinePosition, Instant)>,
 }
 
 /// The pipelines of one connection.
@@ -112,6 +89,8 @@ pub(crate) struct Pipelines {
     run: u32,
     /// The latest run whose requests are refused because it has not paused, and since when. See [`super::run_ends`].
     refused_run: Option<(u32, Instant)>,
+    /// The number of requests before the latest silence, which has ended the pipeline of any library.
+    silent_request_count: u64,
     /// The slot of the latest request.
     run_slot: Option<Slot>,
     /// The burst of the latest write in its run that must not be repeated.
@@ -133,6 +112,7 @@ pub(crate) struct Pipelines {
 
 impl Pipelines {
     /// Records that the connection `id` has received `byte_count` bytes, behind buffered ones if `has_buffered_input`.
+    /// `follows_silence` states that the previous read is [`crate::ServerSettings::pipeline_silence`] ago.
     #[inline]
     pub(crate) fn record_input(
         &mut self,
@@ -140,6 +120,7 @@ impl Pipelines {
         id: ConnectionId,
         byte_count: usize,
         has_buffered_input: bool,
+        follows_silence: bool,
         now: Instant,
     ) {
         if !has_buffered_input && !self.has_unread_input {
@@ -148,7 +129,9 @@ impl Pipelines {
             // A long pipeline on a slow link fills its segments.
             if self.refused_run.is_some_and(|(run, time)| {
                 run == self.run
-                    && (former_burst.byte_count < MIN_SEGMENT_BYTES || now - time >= MAX_PIPELINE_DURATION)
+                    && (follows_silence
+                        || former_burst.byte_count < MIN_SEGMENT_BYTES
+                        || now - time >= MAX_PIPELINE_DURATION)
             }) {
                 self.end_run();
             }
@@ -163,7 +146,17 @@ impl Pipelines {
         (self.run, self.run_slot, self.write_burst) = (self.run.wrapping_add(1), None, None);
     }
 
-    /// Marks the current run as refused. It then ends behind a short burst.
+    /// Records that the client is waiting for replies, and so has sent its whole pipeline.
+    pub(super) fn record_silence(&mut self) {
+        self.silent_request_count = self.request_count;
+        self.end_run();
+    }
+
+    pub(super) fn precedes_silence(&self, position: PipelinePosition) -> bool {
+        position.number < self.silent_request_count
+    }
+
+    /// Marks the current run as refused. It then ends behind a short burst or a silence.
     pub(super) fn refuse_run(&mut self, now: Instant) {
         self.refused_run = Some((self.run, now));
     }
@@ -222,7 +215,7 @@ impl Pipelines {
         if is_repeated {
             rejection.first_repeated_number = rejection.first_repeated_number.min(position.number);
             if !follows_repeated_request {
-                rejection.latest_error = Some((position.run, now));
+                rejection.latest_error = Some((position, now));
             }
         }
     }
@@ -241,10 +234,16 @@ impl Pipelines {
         now: Instant,
     ) -> bool {
         let latest_error = self.rejections.get(&position.slot).and_then(|each| each.latest_error);
-        let may_continue = |(run, time): (u32, Instant)| match style {
-            RetryStyle::WholePipeline => run == position.run && now - time < MAX_PIPELINE_DURATION,
-            RetryStyle::FailedRequests => now - time < MAX_PIPELINE_DURATION,
-            RetryStyle::Unknown => false,
+        let may_continue = |(rejected, time): (PipelinePosition, Instant)| {
+            now - time < MAX_PIPELINE_DURATION
+                && match style {
+                    RetryStyle::WholePipeline => rejected.run == position.run,
+                    RetryStyle::FailedRequests => true,
+                    RetryStyle::Immediate => false,
+                    RetryStyle::Unknown => {
+                        self.precedes_silence(position) || !self.precedes_silence(rejected)
+                    }
+                }
         };
         self.follows_rejection_in_burst(position) || latest_error.is_some_and(may_continue)
     }

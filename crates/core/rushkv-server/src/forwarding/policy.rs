@@ -12,10 +12,11 @@
 use std::ops::ControlFlow::{self, Break, Continue};
 
 use rushkv_resp::native::ReadMode;
+use rushkv_session::RetryStyle;
 use rushkv_types::driver::Host;
 use rushkv_types::{FeatureVersion, PartitionId};
 
-use super::pipelines::{PipelinePosition, Pipelines, RetryStyle};
+use super::pipelines::{PipelinePosition, Pipelines};
 use super::tunnel::is_tunnel;
 use crate::Server;
 use crate::executor::request::{Destination, Operation, Origin, Request, RequestHeader, WatchRole};
@@ -80,7 +81,7 @@ impl Server {
             false => self.has_stopped_forwarding(origin) || !self.should_forward(host, request, position),
         };
         must_redirect
-            && self.get_retry_style(origin) == RetryStyle::WholePipeline
+            && self.get_retry_style(origin).may_repeat_applied_writes()
             && self.follows_applied_write(origin)
     }
 
@@ -96,9 +97,9 @@ impl Server {
         let is_primary = self.is_map_primary(partition);
         let style = match self.get_retry_style(origin) {
             // Such a library sends a transaction by itself, and does not repeat it after `TRYAGAIN`.
-            RetryStyle::FailedRequests if operation != Operation::Command => RetryStyle::Unknown,
+            RetryStyle::FailedRequests if operation != Operation::Command => RetryStyle::Immediate,
             style if is_primary && origin.watch_role == WatchRole::None => style,
-            _ => RetryStyle::Unknown,
+            _ => RetryStyle::Immediate,
         };
         let connection = self.clients.modify_connection(origin.connection).expect("it has a rejection");
         let pipelines = &mut connection.pipelines;
@@ -119,14 +120,26 @@ impl Server {
             self.redirect_request(host, origin, partition, slot);
             return Break(None);
         }
+        let has_overlapped = pipelines.has_overlapped;
         pipelines.extend_rejection(slot);
+        if self.redirect_if_isolated(host, header) {
+            return Break(None);
+        }
         let reason = "did not serve an earlier request of the pipeline";
-        if style == RetryStyle::WholePipeline {
-            self.await_run_end(host, header, position)?;
-            // The writes that wait behind the request are refused too, or belong to another pipeline.
-            self.send_refusal(host, origin, partition, reason, true);
-        } else {
-            self.refuse_request(host, origin, partition, reason);
+        match style {
+            RetryStyle::WholePipeline => {
+                self.await_run_end(host, header, position)?;
+                // The writes that wait behind the request are refused too, or belong to another pipeline.
+                self.send_refusal(host, origin, partition, reason, true);
+            }
+            RetryStyle::Unknown => {
+                // A planned change keeps the order of concurrent requests, and a repeated one could be passed.
+                let may_be_passed = has_overlapped && self.forwarding.barriers.has_forwarders();
+                let has_ended = self.await_silence(host, header, position)?;
+                let is_retryable = has_ended && !may_be_passed && !self.follows_applied_write(origin);
+                self.send_refusal(host, origin, partition, reason, is_retryable);
+            }
+            _ => self.refuse_request(host, origin, partition, reason),
         }
         Break(None)
     }
@@ -191,7 +204,7 @@ impl Server {
     fn has_stopped_forwarding(&self, origin: Origin) -> bool {
         self.forwarding.stopping_since.is_some_and(|time| {
             // The wait for the end of a run takes another half.
-            let divisor = if self.get_retry_style(origin) == RetryStyle::WholePipeline { 4 } else { 2 };
+            let divisor = if self.get_retry_style(origin).may_repeat_applied_writes() { 4 } else { 2 };
             self.now - time >= self.settings.shutdown_linger / divisor
         })
     }
@@ -230,7 +243,7 @@ impl Server {
     }
 
     #[inline]
-    fn get_pipelines(&self, origin: Origin) -> Option<&Pipelines> {
+    pub(super) fn get_pipelines(&self, origin: Origin) -> Option<&Pipelines> {
         Some(&self.clients.get_connection(origin.connection)?.pipelines)
     }
 

@@ -61,7 +61,9 @@ impl Server {
             return;
         }
         connection.schedule.record_read(bytes.len() >= self.settings.full_read_bytes, self.now);
-        connection.pipelines.record_input(host, id, bytes.len(), !connection.input.is_empty(), self.now);
+        let (has_input, follows_silence) =
+            (!connection.input.is_empty(), self.now - previous_read_at >= self.settings.pipeline_silence);
+        connection.pipelines.record_input(host, id, bytes.len(), has_input, follows_silence, self.now);
         let is_idle = connection.input.is_empty()
             && connection.output.get_reservation_count() + connection.output.get_sendable_bytes() == 0;
         connection.resend_risk.record_input(bytes.len(), is_idle, self.now);

@@ -50,8 +50,8 @@ struct Link {
     pipelines: VecDeque<Pipeline>,
     /// The unsent TCP segments, each with the time before which it is not sent.
     segments: VecDeque<(Time, Vec<u8>)>,
-    /// Whether the reply to the library's name has arrived.
-    is_named: bool,
+    /// Whether the reply to the first command, which may be the library's name, has arrived.
+    has_greeting_reply: bool,
     framer: ReplyFramer,
     input: Vec<u8>,
     /// The latest value of each counter in a reply.
@@ -104,9 +104,12 @@ impl LibraryClient {
     ) {
         let random_server = self.servers.start + self.random.draw_below(self.servers.len() as u64) as usize;
         let server = *self.get_route(&key).get_or_insert(random_server);
+        // Half of the connections send no name.
+        let greeting =
+            [&b"CLIENT SETINFO LIB-NAME redis-rs\r\n"[..], b"PING\r\n"][(self.endpoint + server) % 2];
         let open_link = || Link {
             id: world.open_connection(self.endpoint, server),
-            segments: [(world.now, b"CLIENT SETINFO LIB-NAME redis-rs\r\n".to_vec())].into(),
+            segments: [(world.now, greeting.to_vec())].into(),
             ..Link::default()
         };
         let link = self.links.entry(server).or_insert_with(open_link);
@@ -151,7 +154,7 @@ impl LibraryClient {
             };
             let reply = Reply::read_reply(&mut &link.input[..length]).ok_or("a reply is malformed")?;
             link.input.drain(..length);
-            if !std::mem::replace(&mut link.is_named, true) {
+            if !std::mem::replace(&mut link.has_greeting_reply, true) {
                 continue;
             }
             let pipeline =

@@ -223,7 +223,7 @@ fn delayed_lease_grant_confirms_only_the_reads_that_preceded_its_end() {
 fn read_whose_expiry_cannot_commit_gets_the_error_of_a_read() {
     run_script(|script| {
         let [primary, first, second] = script.get_members();
-        let session = script.open_session(primary);
+        let session = script.open_library_session(primary, "ioredis");
         assert_eq!(script.execute_in_session(session, "SET {x} 1 PX 200"), "OK");
         script.inject_fault(&[first, second], FaultKind::Freeze, 12_000);
         script.run_for(500);

@@ -220,7 +220,10 @@ fn new_primary_refuses_the_rest_of_a_redirected_burst() {
 /// Returns a session of `library_name` at a primary that has answered its latest request, `INCR {a}`, with `MOVED` 1 s ago.
 fn redirect_before_failover(script: &mut Script, library_name: &str) -> ConnectionId {
     let [primary, backups @ ..] = script.get_members();
-    let sessions = backups.map(|backup| script.open_library_session(backup, library_name));
+    let sessions = backups.map(|backup| match library_name {
+        "" => script.open_session(backup),
+        name => script.open_library_session(backup, name),
+    });
     assert_eq!(sessions.map(|session| script.execute_in_session(session, "INCR {a}")), ["MOVED"; 2]);
     script.inject_fault(&[primary], CRASH, 10_000);
     script.run_for(1_000);
@@ -259,6 +262,46 @@ fn new_primary_refuses_the_rest_of_a_paused_redis_rs_pipeline_until_the_client_i
         script.send_lines(session, "INCR {a}");
         assert_eq!([(); 2].map(|()| script.read_session_text(session)), ["TRYAGAIN"; 2]);
         assert_eq!(execute_pipeline(script, session, "INCR {a}\nINCR {a}"), ["1", "2"]);
+    });
+}
+
+#[test]
+fn new_primary_refuses_the_rest_of_a_paused_pipeline_of_an_unknown_library_across_slots() {
+    for library_name in ["", "other"] {
+        run_script(|script| {
+            let session = redirect_before_failover(script, library_name);
+            // Neither another slot nor an equal request ends the pipelines of all libraries.
+            for line in ["INCR {b}", "INCR {a}", "INCR {b}", "INCR {a}"] {
+                script.send_lines(session, line);
+                script.run_for(100);
+            }
+            let replies = [(); 4].map(|()| script.read_session_text(session));
+            assert_eq!(replies, ["1", "TIMEDOUT", "2", "TRYAGAIN"]);
+            assert_eq!(execute_pipeline(script, session, "INCR {a}\nINCR {a}"), ["1", "2"]);
+        });
+    }
+}
+
+#[test]
+fn unknown_library_with_concurrent_requests_gets_no_retryable_error_after_a_planned_change() {
+    run_adjusted_script(add_server, |script| {
+        let [_, backups @ ..] = script.get_members();
+        let sessions = backups.map(|backup| script.open_session(backup));
+        assert_eq!(sessions.map(|session| script.execute_in_session(session, "INCR {a}")), ["MOVED"; 2]);
+        script.inject_fault(&[script.get_primary()], FaultKind::Drain, 3_000);
+        script.wait_until(|script| backups.contains(&script.get_primary()));
+        script.run_for(20);
+        let session = sessions[usize::from(script.get_primary() == backups[1])];
+        assert_eq!(execute_pipeline(script, session, "INCR {a}\nINCR {a}"), ["TIMEDOUT"; 2]);
+        assert_eq!(execute_pipeline(script, session, "INCR {a}\nINCR {a}"), ["1", "2"]);
+    });
+}
+
+#[test]
+fn library_that_repeats_each_request_at_once_is_not_held() {
+    run_script(|script| {
+        let session = redirect_before_failover(script, "ioredis");
+        assert_eq!(script.execute_in_session(session, "INCR {a}"), "1");
     });
 }
 
@@ -525,9 +568,7 @@ fn execute_long_burst(script: &mut Script, session: ConnectionId, command: &str)
 }
 
 #[test]
-#[should_panic(expected = r#"left: ["MOVED", "MOVED"]"#)]
-fn known_issue_unnamed_request_that_cannot_be_forwarded_fails_once_behind_a_burst_that_can_have_filled_a_segment()
- {
+fn unnamed_request_that_cannot_be_forwarded_fails_once_behind_a_long_burst() {
     for (has_upgrade, command) in [(true, "SET {a} 2"), (false, "BLPOP {a}:absent 0")] {
         let mut script = Script::start_cluster(1, |plan| {
             (plan.topology.server_count, plan.has_upgrade) = (4, has_upgrade)
@@ -544,8 +585,7 @@ fn known_issue_unnamed_request_that_cannot_be_forwarded_fails_once_behind_a_burs
 }
 
 #[test]
-#[should_panic(expected = r#"left: ["OK", "OK"]"#)]
-fn known_issue_unnamed_client_is_refused_once_behind_a_redirected_burst_that_can_have_filled_a_segment() {
+fn unnamed_client_is_refused_once_behind_a_redirected_long_burst() {
     run_script(|script| {
         let [primary, backups @ ..] = script.get_members();
         let sessions = backups.map(|backup| script.open_session(backup));
@@ -606,6 +646,30 @@ fn redis_rs_request_that_cannot_be_forwarded_fails_once_after_any_pause() {
         script.run_for(10_000);
         assert_eq!([(); 2].map(|()| script.execute_in_session(session, command)), ["TIMEDOUT", "MOVED"]);
     }
+}
+
+#[test]
+fn unnamed_request_that_cannot_be_forwarded_fails_once_behind_a_single_write() {
+    let mut script =
+        Script::start_cluster(1, |plan| (plan.topology.server_count, plan.has_upgrade) = (4, true));
+    let session = script.open_session(script.get_primary());
+    assert_eq!(script.execute_in_session(session, "INCR {a}"), "1");
+    drain_primary(&mut script, 30_000);
+    assert_eq!([(); 2].map(|()| script.execute_in_session(session, "INCR {a}")), ["TIMEDOUT", "MOVED"]);
+}
+
+#[test]
+fn pipeline_with_two_pauses_gets_no_redirect_with_the_minimum_reply_timeout() {
+    let mut script = Script::start_cluster(1, |plan| {
+        (plan.topology.server_count, plan.has_upgrade) = (4, true);
+        plan.tuning.reply_timeout_ms = Some(rushkv_server::MIN_SERVER_REPLY_TIMEOUT.as_millis() as u64);
+    });
+    let session = start_written_run(&mut script);
+    drain_primary(&mut script, 30_000);
+    script.send_lines(session, "INCR {a}");
+    script.run_for(240);
+    assert_eq!(script.execute_in_session(session, "INCR {a}"), "TIMEDOUT");
+    assert_eq!(script.read_session_text(session), "TIMEDOUT");
 }
 
 #[test]

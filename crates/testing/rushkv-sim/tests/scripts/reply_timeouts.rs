@@ -75,6 +75,27 @@ fn pipeline_that_keeps_committing_outlasts_the_reply_timeout() {
 }
 
 #[test]
+fn pipelines_of_20_connections_that_keep_committing_outlast_the_reply_timeout() {
+    let adjust_plan = |plan: &mut Plan| {
+        use_long_writes(plan);
+        plan.tuning.max_waiting_requests = 2;
+    };
+    run_adjusted_script(adjust_plan, |script| {
+        let sessions = [(); 20].map(|()| script.open_session(script.get_primary()));
+        script.inject_fault(&script.get_members(), FaultKind::SlowDiskMs(50), 8_000);
+        let start_time = script.simulation.world.now;
+        for (index, &session) in sessions.iter().enumerate() {
+            script.send_lines(session, &vec![format!("INCR {{t}}:{index}"); 100].join("\n"));
+        }
+        for session in sessions {
+            (1..=100).for_each(|value| assert_eq!(script.read_session_text(session), value.to_string()));
+        }
+        let duration_ms = (script.simulation.world.now - start_time) / MILLISECOND;
+        assert!(duration_ms > LIBRARY_TIMEOUT_MS, "the writes took only {duration_ms} ms");
+    });
+}
+
+#[test]
 #[should_panic(expected = "writes have failed behind a backlog that advances")]
 fn known_issue_clients_that_never_send_again_also_get_the_reply_timeout() {
     let script = &mut Script::start_cluster(1, use_long_writes);

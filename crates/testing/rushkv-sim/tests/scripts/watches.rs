@@ -10,7 +10,7 @@ use crate::harness::{MANAGERS, Script, run_adjusted_script, run_script};
 /// Watches `{w}` on the primary, and then replaces that server, which returns as a backup.
 fn watch_key_and_replace_primary(script: &mut Script) -> ConnectionId {
     let primary = script.get_primary();
-    let session = script.open_session(primary);
+    let session = script.open_library_session(primary, "ioredis");
     for command in ["SET {w} old", "WATCH {w}"] {
         assert_eq!(script.execute_in_session(session, command), "OK");
     }

@@ -17,7 +17,7 @@ use rushkv_replication::{
 use rushkv_runtime::{
     AbsentEngine, FileDisk, LoopCpu, SpaceMonitor, bind_listener, check_io_uring, enable_idle_priority,
 };
-use rushkv_server::{Server, ServerSettings};
+use rushkv_server::{MIN_SERVER_REPLY_TIMEOUT, Server, ServerSettings};
 use rushkv_types::StoreInfo;
 use rushkv_types::storage::Storage;
 
@@ -86,7 +86,7 @@ struct TuningOptions {
     #[arg(long, value_name = "MILLISECONDS", value_parser = clap::value_parser!(u32).range(1..))]
     late_write_timeout: Option<u32>,
     /// The time without a reply after which a write of a Redis client, and its pipeline, fail. Keep it 500 ms below
-    /// the timeout after which their libraries send a request again [default: 1500].
+    /// the timeout after which their libraries send a request again. At least 500 [default: 1500].
     #[arg(long, value_name = "MILLISECONDS", value_parser = clap::value_parser!(u32).range(1..))]
     reply_timeout: Option<u32>,
     /// The lower bound of the adaptive timeout after which a late backup is evicted or a silent primary is replaced.
@@ -155,6 +155,11 @@ impl TuningOptions {
         ] {
             *setting = option.map_or(*setting, |milliseconds| Duration::from_millis(milliseconds.into()));
         }
+        ensure!(
+            settings.reply_timeout >= MIN_SERVER_REPLY_TIMEOUT,
+            "reply-timeout {:?} is below {MIN_SERVER_REPLY_TIMEOUT:?}, which a server needs to find the end of a pipeline",
+            settings.reply_timeout
+        );
         settings.hold_timeout = settings.hold_timeout.max(settings.reply_timeout);
         settings.write_timeout = settings.write_timeout.max(settings.reply_timeout);
         ensure!(

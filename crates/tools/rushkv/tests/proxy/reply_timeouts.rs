@@ -48,6 +48,39 @@ fn write_fails_at_the_reply_timeout_although_its_server_answers_other_calls() {
     assert!(start_time.elapsed().as_secs() < 15, "the write failed only at the call timeout");
 }
 
+/// Sends `request_count` copies of `request` to a server that needs 100 ms for each, and returns the replies. `{}` is their index.
+fn execute_slow_pipeline(library_name: Option<&str>, request: &str, request_count: usize) -> Vec<String> {
+    let (proxy, _calls) = start_mock_cluster(|_| {
+        std::thread::sleep(std::time::Duration::from_millis(100));
+        Some(b"*1\r\n:1\r\n".to_vec())
+    });
+    let mut client = proxy.connect();
+    if let Some(name) = library_name {
+        client.assert_replies(&[(&format!("CLIENT SETINFO LIB-NAME {name}"), "OK")]);
+    }
+    let pipeline: String =
+        (0..request_count).map(|index| request.replace("{}", &index.to_string())).collect();
+    client.stream.write_all(pipeline.as_bytes()).unwrap();
+    (0..request_count).map(|_| client.read_reply().unwrap()).collect()
+}
+
+#[test]
+fn short_pipeline_of_slow_writes_fails_before_go_redis_would_repeat_it() {
+    let large_request = format!("APPEND key{{}} {}\r\n", "x".repeat(40_000));
+    for (library_name, request) in [(Some("go-redis(,go1.26)"), "INCR key{}\r\n"), (None, &large_request)] {
+        let replies = execute_slow_pipeline(library_name, request, 60);
+        assert_eq!(replies[0], "1");
+        // The 45th write ends after at least 4.5 s.
+        let is_error = |reply: &String| reply.starts_with("-UNCERTAIN") || reply.starts_with("-TIMEDOUT");
+        assert!(replies[44..].iter().all(is_error), "{library_name:?} got {replies:?}");
+    }
+}
+
+#[test]
+fn slow_pipeline_of_a_library_with_a_timeout_per_reply_has_no_limit() {
+    assert_eq!(execute_slow_pipeline(Some("redis-py"), "INCR key{}\r\n", 50), ["1"; 50]);
+}
+
 #[test]
 fn writes_that_are_abandoned_during_a_pause_of_the_proxy_do_not_start() {
     let settings = ClusterSettings { server_count: 3, partition_count: 1, ..ClusterSettings::default() };

@@ -3,13 +3,12 @@
 use rushkv_replication::Verification;
 use rushkv_resp::limits::check_limit;
 use rushkv_resp::{Protocol, ReplyWriter};
-use rushkv_session::{ClusterCommand, Session};
+use rushkv_session::{ClusterCommand, Session, matches_library};
 use rushkv_types::driver::Host;
 use rushkv_types::{PartitionId, StoreId, Version};
 
 use super::{CommandResult, Invocation};
 use crate::Server;
-use crate::compat::stock_redirects::matches_library;
 use crate::executor::execution::Submission;
 use crate::executor::request::{Operation, Origin};
 use crate::frontend::connection::Barrier;
