@@ -155,6 +155,14 @@ impl<'a> Collection<'a> {
         }
     }
 
+    /// Returns the number of elements that `scan` visits.
+    pub(crate) fn count_scanned_elements(&self, scan: ElementScan<'_>) -> Result<u64> {
+        if self.member_count == 0 || scan.start >= scan.end {
+            return Ok(0);
+        }
+        Ok(self.view.count_scanned_elements(self.key, scan)?)
+    }
+
     /// Visits all members in hash order. Fails if their number is not that in the header.
     #[inline]
     pub(crate) fn visit_members(&self, mut visit: impl FnMut(Member<'a>) -> Result) -> Result {

@@ -7,11 +7,13 @@
 //!
 //! The header's value is a [`DeadlineSummary`], or empty if no field has a deadline. A command that finds its earliest
 //! deadline passed first deletes the expired fields, like an expired key. So no handler sees an expired field.
+//! The sweep deletes those of a hash that gets no command.
 
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry::{Occupied, Vacant};
+use std::ops::Range;
 
-use rushkv_types::WallTime;
+use rushkv_types::{Version, WallTime};
 use smallvec::SmallVec;
 
 use crate::collection::{
@@ -27,9 +29,11 @@ pub(crate) const INDEX_START: &[u8] = &[1, 1];
 /// One command deletes at most this many expired fields of a hash, and only while its write is below this size.
 const MAX_PURGED_FIELDS: u64 = 1 << 17;
 const MAX_PURGE_BYTES: usize = MAX_MUTATION_BYTES / 3;
+/// The size of the deletion of an element, without its key and its field.
+const MIN_DELETION_BYTES: usize = 10;
 
 /// The number of fields that have a deadline, and the exact range of their deadlines.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Debug)]
 pub(crate) struct DeadlineSummary {
     pub(crate) field_count: u64,
     pub(crate) earliest: WallTime,
@@ -40,6 +44,12 @@ impl DeadlineSummary {
     pub(crate) fn decode_value(mut value: &[u8]) -> Option<Self> {
         let mut read_number = || read_varint(&mut value);
         Some(Self { field_count: read_number()?, earliest: read_number()?, latest: read_number()? })
+    }
+
+    /// Returns the range of the index elements.
+    fn get_index_range(self) -> Range<ElementName> {
+        encode_index_element(self.earliest, &[])
+            ..self.latest.checked_add(1).map_or(SCORES_END.into(), |time| encode_index_element(time, &[]))
     }
 
     fn encode_value(self) -> Vec<u8> {
@@ -73,6 +83,11 @@ fn encode_index_element(deadline: WallTime, field: &[u8]) -> ElementName {
     [INDEX_START, &deadline.to_be_bytes(), field].into_iter().flatten().copied().collect()
 }
 
+fn decode_index_element(element: &[u8]) -> Option<(WallTime, &[u8])> {
+    let (&deadline, field) = element.get(INDEX_START.len()..)?.split_first_chunk()?;
+    Some((WallTime::from_be_bytes(deadline), field))
+}
+
 /// Visits up to `limit` deadlines with their fields from one end, until `visit` returns false.
 fn scan_index<'a>(
     (view, key): (&'a dyn View, Key<'_>),
@@ -81,13 +96,93 @@ fn scan_index<'a>(
     limit: u64,
     mut visit: impl FnMut(WallTime, &'a [u8]) -> bool,
 ) -> std::result::Result<(), Miss> {
-    let start = encode_index_element(summary.earliest, &[]);
-    let end = summary.latest.checked_add(1).map_or(SCORES_END.into(), |time| encode_index_element(time, &[]));
+    let Range { start, end } = summary.get_index_range();
     let scan = ElementScan { start: &start, end: &end, is_reverse, limit: limit.min(summary.field_count) };
     view.scan_elements(key, scan, &mut |element, _| {
-        let parts = element[INDEX_START.len()..].split_first_chunk();
-        parts.is_some_and(|(&deadline, field)| visit(WallTime::from_be_bytes(deadline), field))
+        decode_index_element(element).is_some_and(|(deadline, field)| visit(deadline, field))
     })
+}
+
+/// The deletion of expired fields from a hash that also has a field that has not expired.
+#[derive(Debug)]
+pub struct FieldPurge {
+    summary: DeadlineSummary,
+    time: WallTime,
+    fields: Vec<(WallTime, Vec<u8>)>,
+    /// The earliest deadline that remains.
+    next_deadline: WallTime,
+    key_bytes: usize,
+    /// The size of the mutations that may still be added, after those of the first field.
+    remaining_bytes: usize,
+}
+
+impl FieldPurge {
+    /// Returns an empty purge if a field in the hash `key` with `header` has expired at `time`. Its mutations will have
+    /// about `max_bytes` at most.
+    pub fn new(key: Key<'_>, header: Header<'_>, time: WallTime, max_bytes: usize) -> Option<Self> {
+        let summary = header.get_field_deadlines().filter(|summary| summary.earliest <= time)?;
+        let (next_deadline, key_bytes) = (summary.latest, key.name.len());
+        Some(Self { summary, time, fields: Vec::new(), next_deadline, key_bytes, remaining_bytes: max_bytes })
+    }
+
+    /// Returns the bounds of the elements that [`Self::visit_element`] needs, in ascending order.
+    pub fn get_element_range(&self) -> Range<Vec<u8>> {
+        let Range { start, end } = self.summary.get_index_range();
+        start.to_vec()..end.to_vec()
+    }
+
+    /// Returns the time at which the fields have expired.
+    pub fn get_time(&self) -> WallTime {
+        self.time
+    }
+
+    /// Returns the part of `max_bytes` that is unused.
+    pub fn get_remaining_bytes(&self) -> usize {
+        self.remaining_bytes
+    }
+
+    /// Takes the next element of the index, and returns whether another one is needed.
+    pub fn visit_element(&mut self, element: &[u8]) -> bool {
+        decode_index_element(element).is_some_and(|(deadline, field)| self.visit_field(deadline, field))
+    }
+
+    fn visit_field(&mut self, deadline: WallTime, field: &[u8]) -> bool {
+        let has_room = self.fields.is_empty()
+            || (self.remaining_bytes > 0 && (self.fields.len() as u64) < MAX_PURGED_FIELDS);
+        let is_purged = deadline <= self.time && has_room;
+        if is_purged {
+            let byte_count = 3 * (MIN_DELETION_BYTES + self.key_bytes + field.len());
+            self.remaining_bytes = self.remaining_bytes.saturating_sub(byte_count);
+            self.fields.push((deadline, field.to_vec()));
+        }
+        self.next_deadline = deadline;
+        is_purged
+    }
+
+    /// Appends the write at `version`. `key` and `header` are those of [`Self::new`].
+    pub fn push_mutations(
+        &self,
+        key: Key<'_>,
+        header: Header<'_>,
+        version: Version,
+        mutations: &mut MutationBuffer,
+    ) {
+        for (deadline, field) in &self.fields {
+            for element in [
+                encode_member_element(field),
+                encode_deadline_element(field),
+                encode_index_element(*deadline, field),
+            ] {
+                mutations.push_change(key, Change::DeleteElement { element: &element });
+            }
+        }
+        let purged_count = self.fields.len() as u64;
+        let field_count = self.summary.field_count - purged_count;
+        let value =
+            &DeadlineSummary { field_count, earliest: self.next_deadline, ..self.summary }.encode_value();
+        let member_count = header.member_count - purged_count;
+        mutations.push_change(key, Change::PutHeader(Header { version, member_count, value, ..header }));
+    }
 }
 
 /// Appends the deletion of the expired fields of the hash with `header`, which also has a field that has not expired.
@@ -98,37 +193,12 @@ pub(crate) fn purge_expired_fields(
     environment: &Environment,
     mutations: &mut MutationBuffer,
 ) -> std::result::Result<(), Miss> {
-    let Some(summary) = header.get_field_deadlines().filter(|summary| summary.earliest <= environment.now)
-    else {
-        return Ok(());
-    };
-    let (mut fields, mut earliest, mut byte_count) = (Vec::new(), summary.latest, mutations.as_bytes().len());
-    scan_index((view, key), summary, false, MAX_PURGED_FIELDS + 1, |deadline, field| {
-        let has_room =
-            fields.is_empty() || (byte_count < MAX_PURGE_BYTES && (fields.len() as u64) < MAX_PURGED_FIELDS);
-        let is_purged = deadline <= environment.now && has_room;
-        if is_purged {
-            byte_count += 3 * (key.name.len() + field.len());
-            fields.push((deadline, field));
-        }
-        earliest = deadline;
-        is_purged
+    let max_bytes = MAX_PURGE_BYTES.saturating_sub(mutations.as_bytes().len());
+    let Some(mut purge) = FieldPurge::new(key, header, environment.now, max_bytes) else { return Ok(()) };
+    scan_index((view, key), purge.summary, false, MAX_PURGED_FIELDS + 1, |deadline, field| {
+        purge.visit_field(deadline, field)
     })?;
-    for &(deadline, field) in &fields {
-        for element in [
-            encode_member_element(field),
-            encode_deadline_element(field),
-            encode_index_element(deadline, field),
-        ] {
-            mutations.push_change(key, Change::DeleteElement { element: &element });
-        }
-    }
-    let value =
-        &DeadlineSummary { field_count: summary.field_count - fields.len() as u64, earliest, ..summary }
-            .encode_value();
-    let (version, member_count) =
-        (environment.get_write_version(), header.member_count - fields.len() as u64);
-    mutations.push_change(key, Change::PutHeader(Header { version, member_count, value, ..header }));
+    purge.push_mutations(key, header, environment.get_write_version(), mutations);
     Ok(())
 }
 
@@ -292,7 +362,7 @@ impl Header<'_> {
 
     /// Returns the first time at which the key or one of its fields expires.
     #[inline]
-    pub(crate) fn get_next_deadline(&self) -> Option<WallTime> {
+    pub fn get_next_deadline(&self) -> Option<WallTime> {
         match self.get_field_deadlines() {
             Some(summary) => Some(summary.earliest.min(self.expires_at.unwrap_or(WallTime::MAX))),
             None => self.expires_at,

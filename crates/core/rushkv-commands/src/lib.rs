@@ -55,6 +55,7 @@ pub use export::{
     EXPORT_COMMAND_NAMES, MEMBER_ELEMENTS, export_header, export_member_deletions, export_members,
     get_exported_elements,
 };
+pub use field_deadlines::FieldPurge;
 pub use glob::{match_glob, match_glob_until};
 pub use handlers::blocking::{BlockingCondition, BlockingMode};
 pub use handlers::dump::check_value_sizes;

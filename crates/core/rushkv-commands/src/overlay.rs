@@ -208,6 +208,13 @@ impl View for Overlay<'_> {
         self.get_object(key).is_none().then(|| self.base.count_elements(key, range))?
     }
 
+    fn count_scanned_elements(&self, key: Key<'_>, scan: ElementScan<'_>) -> Result<u64, Miss> {
+        match self.get_object(key) {
+            Some(_) => scan.count_visits(self, key),
+            None => self.base.count_scanned_elements(key, scan),
+        }
+    }
+
     fn get_deletion_version(&self, key: Key<'_>) -> Version {
         self.base.get_deletion_version(key)
     }

@@ -134,6 +134,18 @@ pub struct ElementScan<'a> {
     pub limit: u64,
 }
 
+impl ElementScan<'_> {
+    /// Returns the number of elements of `key` that [`View::scan_elements`] visits.
+    pub fn count_visits(self, view: &(impl View + ?Sized), key: Key<'_>) -> Result<u64, Miss> {
+        let mut count = 0;
+        view.scan_elements(key, self, &mut |_, _| {
+            count += 1;
+            true
+        })?;
+        Ok(count)
+    }
+}
+
 /// Receives the name and the value of an element. It returns false to stop the scan.
 pub type ElementVisitor<'v, 'a> = &'v mut dyn FnMut(&'a [u8], &'a [u8]) -> bool;
 
@@ -161,6 +173,11 @@ pub trait View {
     /// header of `key` is that of a collection.
     fn count_elements(&self, _key: Key<'_>, _range: Range<&[u8]>) -> Option<u64> {
         None
+    }
+
+    /// Returns the number of elements that `scan` visits. A view need not keep them in memory for this.
+    fn count_scanned_elements(&self, key: Key<'_>, scan: ElementScan<'_>) -> Result<u64, Miss> {
+        scan.count_visits(self, key)
     }
 
     /// Returns an upper bound of the version, with its offset, at which the absent `key` was last deleted. It detects that a

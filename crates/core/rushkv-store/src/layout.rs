@@ -61,6 +61,10 @@ pub(crate) fn write_header_key(output: &mut Vec<u8>, replica: ReplicaId, key: Ke
     output.extend_from_slice(key.name);
 }
 
+pub(crate) fn build_element_key(header_key: &[u8], element: &[u8]) -> Vec<u8> {
+    [header_key, &[ELEMENT_TAG], element].concat()
+}
+
 /// Returns the smallest key above all keys that start with `prefix`, which starts with a replica prefix.
 pub(crate) fn build_prefix_end(prefix: &[u8]) -> Vec<u8> {
     let index = prefix.iter().rposition(|&byte| byte < 0xff).expect("a replica prefix has a byte below 0xff");

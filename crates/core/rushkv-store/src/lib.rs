@@ -23,6 +23,7 @@ mod api;
 mod apply;
 mod cache;
 mod chunk;
+mod count_loads;
 mod direct_loads;
 mod elements;
 mod export;

@@ -12,7 +12,7 @@ use crate::Ticket;
 use crate::cache::Cache;
 use crate::chunk::{Chunk, Entry, Point};
 use crate::elements::build_successor;
-use crate::layout::{self, ELEMENT_TAG};
+use crate::layout;
 use crate::object::{OwnedHeader, Workspace};
 
 /// A page ends early once it has this many bytes per requested element, or [`MAX_PAGE_BYTES`].
@@ -263,7 +263,7 @@ fn read_page(
     header_key: &[u8],
     request: &PageRequest,
 ) -> StorageResult<Page> {
-    let build_key = |element: &[u8]| [header_key, &[ELEMENT_TAG], element].concat();
+    let build_key = |element: &[u8]| layout::build_element_key(header_key, element);
     let end = request.end.as_deref().map_or_else(|| layout::build_prefix_end(header_key), build_key);
     let scan =
         Scan { start: &build_key(&request.start), end: &end, is_reverse: request.is_reverse, snapshot: None };

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use rushkv_commands::{Change, Keyspace, Mutation, MutationBuffer};
+use rushkv_commands::{Change, Mutation, MutationBuffer};
 use rushkv_types::storage::{Engine, StorageResult};
 use rushkv_types::{PartitionId, ReplicaId, Version, WallTime};
 use smallvec::SmallVec;
@@ -17,6 +17,7 @@ use crate::load_memory::{LoadCharge, PinnedLoads};
 use crate::object::Workspace;
 use crate::payload::{Mode, PartitionState, Payload};
 use crate::pin::Horizon;
+use crate::scan::ExpiredKey;
 use crate::store::Execution;
 use crate::{PayloadSource, Ticket, layout};
 
@@ -144,7 +145,7 @@ pub(crate) struct Partition {
     /// The position at which the sweep continues, by keyspace.
     pub sweep_cursors: [u64; 2],
     /// The keys that the last step of the sweep found.
-    pub expired_keys: Vec<(Keyspace, Vec<u8>)>,
+    pub expired_keys: Vec<ExpiredKey>,
     /// Present until a backup's cache is promoted.
     pub backup_joiner: Option<FragmentJoiner>,
 }

@@ -42,7 +42,7 @@ pub(crate) struct PartitionState {
     pub time: WallTime,
     /// The number of user keys, including expired keys that have not been deleted.
     pub key_count: u64,
-    /// The number of user keys that have an expiry.
+    /// The number of user keys that have an expiry, or a field with one.
     pub expiring_key_count: u64,
     /// The number of hidden keys.
     pub hidden_key_count: u64,
@@ -63,7 +63,7 @@ impl PartitionState {
             return add_sign(&mut self.hidden_key_count);
         }
         add_sign(&mut self.key_count);
-        if header.get_deadline().is_some() {
+        if header.get_next_deadline().is_some() {
             add_sign(&mut self.expiring_key_count);
         }
     }

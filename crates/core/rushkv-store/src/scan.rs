@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use rushkv_commands::{Change, Header, Keyspace, Mutation};
+use rushkv_commands::{Change, FieldPurge, Header, Key, Keyspace, Mutation};
 use rushkv_types::storage::{Engine, Scan, SnapshotId, StorageResult};
 use rushkv_types::{ReplicaId, Version, WallTime};
 
@@ -19,6 +19,8 @@ const MAX_STEP_BYTES: usize = 4 << 20;
 const SWEEP_BYTES_PER_HEADER: usize = 512;
 /// The event loop deletes the expired keys of a step in one turn, at 1 to 2 µs each.
 const MAX_EXPIRED_KEYS_PER_STEP: usize = 128;
+/// The same limit for the mutations that delete expired fields. It allows for about 1,000 short ones.
+const MAX_PURGE_BYTES_PER_STEP: usize = if cfg!(test) { 4 << 10 } else { 128 << 10 };
 /// A scan reads this many bytes of the elements of a collection before it seeks past them. A seek reads a block of
 /// every sorted run.
 const MAX_SKIPPED_BYTES: usize = if cfg!(test) { 256 } else { 32 << 10 };
@@ -268,18 +270,34 @@ pub(crate) fn scan_keys(
     Ok(page)
 }
 
+/// A key that has expired in the engine, or has expired fields there.
+pub(crate) struct ExpiredKey {
+    pub keyspace: Keyspace,
+    pub name: Vec<u8>,
+    /// The version of the stored header.
+    pub version: Version,
+    /// Present unless the whole key has expired.
+    pub purge: Option<FieldPurge>,
+}
+
+impl ExpiredKey {
+    pub fn get_key(&self) -> Key<'_> {
+        Key { keyspace: self.keyspace, name: &self.name }
+    }
+}
+
 /// The result of one step of the sweep.
 pub(crate) struct SweepPage {
     pub keyspace: Keyspace,
-    /// The keys whose stored headers have expired. The cache may know of later writes to them.
-    pub expired_keys: Vec<(Vec<u8>, OwnedHeader)>,
+    /// Each with its stored header. The cache may know of later writes to them.
+    pub expired_keys: Vec<(ExpiredKey, OwnedHeader)>,
     /// The number of headers that were read.
     pub header_count: usize,
     /// The position of the next step, which is 0 after the last key.
     pub next_cursor: u64,
 }
 
-/// Reads at most about `header_count` headers from `cursor` on, and returns those that have expired at `time`.
+/// Reads at most about `header_count` headers from `cursor` on, and returns those that have a deadline up to `time`.
 pub(crate) fn find_expired_keys(
     engine: &dyn Engine,
     replica: ReplicaId,
@@ -290,17 +308,39 @@ pub(crate) fn find_expired_keys(
     let step =
         HeaderScan { keyspace, cursor, header_count, byte_count: header_count * SWEEP_BYTES_PER_HEADER };
     let (mut expired_keys, mut header_count) = (Vec::new(), 0);
-    let next_cursor = scan_latest_headers(engine, replica, step, |_, name, header| {
+    let (mut purge_bytes, mut result) = (MAX_PURGE_BYTES_PER_STEP, Ok(()));
+    let next_cursor = scan_latest_headers(engine, replica, step, |position, name, header| {
         header_count += 1;
-        expired_keys.extend(header.is_expired(time).then(|| (name.to_vec(), OwnedHeader::new(header))));
-        expired_keys.len() < MAX_EXPIRED_KEYS_PER_STEP
+        if header.get_next_deadline().is_some_and(|deadline| deadline <= time) && result.is_ok() {
+            let key = Key { keyspace, name };
+            let mut purge =
+                FieldPurge::new(key, header, time, purge_bytes).filter(|_| !header.is_expired(time));
+            if let Some(purge) = &mut purge {
+                let mut header_key = Vec::new();
+                layout::write_header_key(&mut header_key, replica, key, position);
+                result = read_expired_fields(engine, &header_key, purge);
+                purge_bytes = purge.get_remaining_bytes();
+            }
+            let expired_key = ExpiredKey { keyspace, name: name.to_vec(), version: header.version, purge };
+            expired_keys.push((expired_key, OwnedHeader::new(header)));
+        }
+        expired_keys.len() < MAX_EXPIRED_KEYS_PER_STEP && purge_bytes > 0
     })?;
+    result?;
     Ok(SweepPage { keyspace, expired_keys, header_count, next_cursor: next_cursor.unwrap_or(0) })
+}
+
+/// Fills `purge` from the latest elements under `header_key`. If those are newer than its header, the cache has a newer one.
+fn read_expired_fields(engine: &dyn Engine, header_key: &[u8], purge: &mut FieldPurge) -> StorageResult<()> {
+    let range = purge.get_element_range();
+    let [start, end] =
+        [range.start, range.end].map(|element| layout::build_element_key(header_key, &element));
+    let scan = Scan { start: &start, end: &end, is_reverse: false, snapshot: None };
+    engine.scan_range(scan, &mut |key, _| purge.visit_element(&key[header_key.len() + 1..]))
 }
 
 #[cfg(test)]
 mod tests {
-    use rushkv_commands::Key;
     use rushkv_types::storage::WriteBatch;
 
     use super::*;

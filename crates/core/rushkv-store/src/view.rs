@@ -12,8 +12,9 @@ use rushkv_types::Version;
 use crate::StoreSettings;
 use crate::cache::Cache;
 use crate::chunk::Point;
+use crate::count_loads::CountLoads;
 use crate::direct_loads::DirectLoads;
-use crate::elements::{KeyRange, ScanEnd};
+use crate::elements::{KeyRange, ScanEnd, build_successor};
 use crate::job_memory::Reservation;
 use crate::load::{Load, PageRequest, is_loaded_whole};
 use crate::object::Object;
@@ -98,6 +99,8 @@ pub(crate) struct CacheView<'a> {
     pub reservation: Option<&'a Arc<Reservation>>,
     /// Answers the reads that would miss.
     pub direct_loads: Option<&'a DirectLoads<'a>>,
+    /// Present in a job.
+    pub count_loads: Option<&'a CountLoads<'a>>,
     /// The last lookup. A command on a collection reads the header and then the elements of the same key.
     last_object: Cell<Option<(Key<'a>, &'a Object)>>,
     /// The newest pending write that was read, or 0.
@@ -120,6 +123,7 @@ impl<'a> CacheView<'a> {
             load_error: None,
             reservation: None,
             direct_loads: None,
+            count_loads: None,
             last_object,
             dependency,
             loads,
@@ -173,12 +177,12 @@ impl<'a> CacheView<'a> {
     #[cold]
     fn scan_with_loads<'b>(
         &'b self,
+        direct_loads: &'b DirectLoads<'_>,
         key: Key<'_>,
         object: Option<&'b Object>,
         range: KeyRange<'_>,
         visit: ElementVisitor<'_, 'b>,
     ) -> ScanEnd {
-        let direct_loads = self.direct_loads.expect("the view loads at a miss");
         let scan_committed = |range: KeyRange<'_>, visit: ElementVisitor<'_, 'b>| {
             direct_loads.scan_elements(key, object, range, visit)
         };
@@ -269,8 +273,8 @@ impl View for CacheView<'_> {
             visit(element, value) && (visit_count as u64) < max_visit_count && self.has_spare_bytes()
         };
         let end = match self.find_object(key) {
-            object if self.direct_loads.is_some() => {
-                self.scan_with_loads(key, object, range, &mut count_visit)
+            object if let Some(direct_loads) = self.direct_loads => {
+                self.scan_with_loads(direct_loads, key, object, range, &mut count_visit)
             }
             Some(object) if self.sees_pending => object.scan_pending_elements(range, count_visit),
             Some(object) => object.scan_elements(range, count_visit),
@@ -306,6 +310,34 @@ impl View for CacheView<'_> {
             None => count,
         };
         self.charge_work(allowed_work - remaining_work).ok().and(count)
+    }
+
+    fn count_scanned_elements(&self, key: Key<'_>, scan: ElementScan<'_>) -> Result<u64, Miss> {
+        let Some(count_loads) = self.count_loads else { return scan.count_visits(self, key) };
+        let (object, mut start, mut count) = (self.find_object(key), scan.start.to_vec(), 0);
+        loop {
+            // The count is the same in both directions, and forward loads are cheaper.
+            let (range, old_count) =
+                (KeyRange { start: &start, end: Some(scan.end), is_reverse: false }, count);
+            let (scan_end, next_start) = count_loads.run_scan(|loads| {
+                let mut last_element = None;
+                let scan_end = self.scan_with_loads(loads, key, object, range, &mut |element, _| {
+                    (count, last_element) = (count + 1, Some(element));
+                    count < scan.limit
+                });
+                (scan_end, last_element.map(build_successor))
+            });
+            self.charge_work(count - old_count)?;
+            match (scan_end, next_start) {
+                (ScanEnd::Unknown { .. }, Some(next_start)) => start = next_start,
+                (ScanEnd::Unknown { start, end }, None) => {
+                    let limit = self.limits.page_elements;
+                    let page = PageRequest { start, end, is_reverse: false, limit, required_count: 1 };
+                    return Err(self.record_miss(key, Some(page)));
+                }
+                _ => return Ok(count),
+            }
+        }
     }
 
     fn get_deletion_version(&self, key: Key<'_>) -> Version {

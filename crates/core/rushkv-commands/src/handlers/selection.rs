@@ -153,12 +153,8 @@ impl<'a> Selection<'a> {
         }
         // Descending, because the highest scores are the most likely to be in memory. The limit lets the scan reach the start
         // of the range, so that the view then knows all of it.
-        let (limit, mut count) = (set.member_count + 1, 0);
-        set.scan_elements(ElementScan { start: &start, end: &end, is_reverse: true, limit }, |_, _| {
-            count += 1;
-            Ok(())
-        })?;
-        Ok(count)
+        let limit = set.member_count + 1;
+        set.count_scanned_elements(ElementScan { start: &start, end: &end, is_reverse: true, limit })
     }
 
     pub(super) fn read_members<'c>(&self, set: &Collection<'c>) -> Result<Vec<ScoredMember<'c>>> {
@@ -232,16 +228,11 @@ pub(super) fn compute_rank(set: &Collection<'_>, (member, score): ScoredMember<'
         return Ok(lower_count);
     }
     let count_members = |start, end, is_reverse, limit| {
-        let mut count = 0;
-        set.scan_scores(ElementScan { start, end, is_reverse, limit }, |_| {
-            count += 1;
-            Ok(())
-        })
-        .map(|()| count)
+        set.count_scanned_elements(ElementScan { start, end, is_reverse, limit })
     };
     let mut limit = 64;
     loop {
-        let upper_count: u64 = count_members(&element, SCORES_END, true, limit)?;
+        let upper_count = count_members(&element, SCORES_END, true, limit)?;
         if upper_count < limit {
             return Ok(set.member_count - upper_count);
         }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use rushkv_commands::{Key, match_glob_until};
+use rushkv_commands::match_glob_until;
 use rushkv_types::driver::{Host, JobLane, JobOutput};
 use rushkv_types::storage::{Engine, StorageResult};
 use rushkv_types::{Duration, Instant, JobProgress, PartitionId, Version};
@@ -254,21 +254,14 @@ impl Store {
                 if !partition.is_open {
                     return 0;
                 }
-                for (name, header) in page.expired_keys {
-                    let (key, stored_version) =
-                        (Key { keyspace: page.keyspace, name: &name }, header.as_header().version);
-                    Loaded::Header(Some(header), None).merge_into(
-                        &mut partition.cache,
-                        key,
-                        ticket,
-                        workspace,
-                    );
-                    if partition
-                        .cache
+                for (expired_key, header) in page.expired_keys {
+                    let (key, cache) = (expired_key.get_key(), &mut partition.cache);
+                    Loaded::Header(Some(header), None).merge_into(cache, key, ticket, workspace);
+                    if cache
                         .find_pending_header(key)
-                        .is_some_and(|header| header.version == stored_version)
+                        .is_some_and(|header| header.version == expired_key.version)
                     {
-                        partition.expired_keys.push((page.keyspace, name));
+                        partition.expired_keys.push(expired_key);
                     }
                 }
                 partition.sweep_cursors[page.keyspace as usize] = page.next_cursor;

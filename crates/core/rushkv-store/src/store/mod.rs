@@ -18,7 +18,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
-use rushkv_commands::{Environment, Key, MutationBuffer, Request};
+use rushkv_commands::{Environment, MutationBuffer, Request};
 use rushkv_types::{JobProgress, PartitionId, Random, Version, WallTime};
 
 pub use self::backup::{compute_untouched_time, iter_written_keys};
@@ -259,7 +259,7 @@ impl Store {
         partition.is_some_and(|partition| !partition.expired_keys.is_empty())
     }
 
-    /// Deletes the keys that [`StoreEvent::KeysExpired`] announced, unless they have been written meanwhile.
+    /// Deletes the keys and fields that [`StoreEvent::KeysExpired`] announced, unless they have been written meanwhile.
     /// Returns a payload that the caller must append at [`Call::next_version`].
     pub fn delete_expired_keys(&mut self, call: Call) -> Option<&[u8]> {
         let partition = self.partitions.get_mut(call.partition.to_index())?.as_mut()?;
@@ -269,13 +269,18 @@ impl Store {
             .filter(|_| partition.is_writable() && partition.pending_state.mode == Mode::Active)?;
         let now = call.wall_time.max(partition.pending_state.time);
         self.mutations.clear();
-        for (keyspace, name) in &expired_keys {
-            let key = Key { keyspace: *keyspace, name };
-            if let Some(header) =
-                partition.cache.find_pending_header(key).filter(|header| header.is_expired(now))
-            {
+        let write_version = call.create_environment(now, partition, 0).get_write_version();
+        for expired_key in &expired_keys {
+            let key = expired_key.get_key();
+            let Some(header) = partition.cache.find_pending_header(key) else { continue };
+            if header.is_expired(now) {
                 self.mutations.push_key_deletion(key, &header);
                 self.statistics.swept_key_count += 1;
+            } else if let Some(purge) = &expired_key.purge
+                && header.version == expired_key.version
+                && purge.get_time() <= now
+            {
+                purge.push_mutations(key, header, write_version, &mut self.mutations);
             }
         }
         let is_large = is_large_write(&self.mutations, self.settings.max_inline_work);

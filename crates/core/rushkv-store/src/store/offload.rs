@@ -23,6 +23,7 @@ use super::job_loads::JobLoader;
 use super::jobs::{Completion, submit_job};
 use super::{Store, get_partition, get_partition_mut};
 use crate::cache::Cache;
+use crate::count_loads::CountLoads;
 use crate::direct_loads::DirectLoads;
 use crate::fragments::encode_fragment;
 use crate::job_memory::Reservation;
@@ -40,6 +41,8 @@ const JOB_PAGE_FACTOR: usize = 16;
 const MIN_BATCHED_LOADS: usize = 1024;
 /// After this many such runs, the request loads at each miss. See [`crate::direct_loads`].
 const MAX_SPARSE_RUNS: usize = if cfg!(test) { 1 } else { 3 };
+/// A count adds at most this fraction of the budget to the cache.
+const COUNT_CACHE_DIVISOR: usize = 8;
 
 /// The work for which a job takes the cache.
 pub(super) enum Offload {
@@ -153,7 +156,10 @@ impl OffloadedRequest {
                 // After an error, the read misses, and `run_loads` repeats it.
                 let read_load = |load: &Load| loader.read_load(load).ok().flatten();
                 let direct_loads = DirectLoads::new(&read_load);
+                let max_kept_bytes = load_error.map_or(settings.memory_bytes / COUNT_CACHE_DIVISOR, |_| 0);
+                let count_loads = CountLoads::new(&read_load, &self.reservation, max_kept_bytes);
                 let mut view = CacheView::new(cache, sees_pending, limits);
+                view.count_loads = Some(&count_loads);
                 (view.load_error, view.reservation) = (load_error.as_ref(), Some(&self.reservation));
                 view.direct_loads =
                     (sparse_run_count >= MAX_SPARSE_RUNS && load_error.is_none()).then_some(&direct_loads);
@@ -167,7 +173,9 @@ impl OffloadedRequest {
                 let (dependency, loads) = (view.dependency.get(), view.take_loads());
                 // The flag may have changed the reply or the mutations, which must then not be used.
                 let is_cancelled = self.reservation.is_cancelled();
-                for (load, loaded) in direct_loads.into_results() {
+                for (load, loaded) in
+                    direct_loads.into_results().into_iter().chain(count_loads.into_results())
+                {
                     loader.merge_load(cache, &load, &loaded, workspace);
                 }
                 if let Ok(outcome) = result {

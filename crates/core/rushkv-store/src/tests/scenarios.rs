@@ -230,8 +230,28 @@ fn a_request_that_would_load_more_than_the_cache_holds_is_refused() {
     assert_eq!(harness.run_command("ZCOUNT inbox 0 5999"), ":6000\r\n");
     assert_eq!(harness.run_command("ZRANGE inbox 6000 11999 BYSCORE").matches("$1000").count(), 6_000);
     restart_cold(&mut harness);
-    assert!(harness.run_command("ZCOUNT inbox 1 +inf").starts_with("-ERR uncached data size of"));
+    assert!(harness.run_command("ZRANGE inbox 1 +inf BYSCORE").starts_with("-ERR uncached data size of"));
     assert!(get_used_bytes(&harness) < 12 << 20);
+}
+
+#[test]
+fn counts_and_ranks_need_no_memory_for_their_members() {
+    let mut harness = Harness::new(
+        StoreSettings { memory_bytes: 8 << 20, max_inline_work: 100, ..StoreSettings::default() },
+        1,
+    );
+    for index in 0..30_000 {
+        harness.run_command(&format!("ZADD inbox {index} {index:01000}"));
+    }
+    restart_cold(&mut harness);
+    // The engine lacks these writes. The second is a run of cached members between two stored ones.
+    harness.run_command("ZREMRANGEBYSCORE inbox 20000 20009");
+    (0..1_500).for_each(|index| drop(harness.run_command(&format!("ZADD inbox 25000.5 m{index}"))));
+    harness.promote_again();
+    harness.run_turn();
+    assert_eq!(harness.run_command("ZCOUNT inbox 1 +inf"), ":31489\r\n");
+    assert_eq!(harness.run_command(&format!("ZRANK inbox {:01000}", 15_000)), ":15000\r\n");
+    assert!(get_used_bytes(&harness) < 6 << 20, "{} bytes", get_used_bytes(&harness));
 }
 
 #[test]
@@ -290,6 +310,36 @@ fn the_sweep_deletes_expired_keys_that_nobody_reads() {
     }
     harness.run_checkpoint();
     assert_eq!(dump_replica(&harness.engine).len(), 2, "the state and the permanent key remain");
+}
+
+#[test]
+fn the_sweep_deletes_expired_fields_that_nobody_reads() {
+    let mut harness = open_harness(1 << 20);
+    for (key, field_count) in [("large", 300), ("small", 2), ("rewritten", 2)] {
+        harness.run_command(&format!("HSET {key} permanent v later v"));
+        harness.run_command(&format!("HPEXPIRE {key} 5000 FIELDS 1 later"));
+        for index in 0..field_count {
+            harness.run_command(&format!("HSET {key} field{index} v"));
+            harness.run_command(&format!("HPEXPIRE {key} 100 FIELDS 1 field{index}"));
+        }
+    }
+    restart_cold(&mut harness);
+    harness.run_command("HPERSIST rewritten FIELDS 1 field0");
+    harness.wall_time += 100;
+    for turn_index in 1..=200 {
+        harness.run_turn();
+        let call = harness.build_call(None);
+        harness.log.extend(harness.store.delete_expired_keys(call).map(<[u8]>::to_vec));
+        if turn_index % 20 == 0 {
+            harness.run_checkpoint();
+        }
+    }
+    // Each hash has a header, one element for `permanent` and three for `later`. The others are the state and `field0`.
+    assert_eq!(dump_replica(&harness.engine).len(), 3 * 5 + 2);
+    assert_eq!(harness.run_command("HLEN rewritten"), ":3\r\n");
+    assert_eq!(harness.run_command("HPTTL large FIELDS 2 later field0"), "*2\r\n:4900\r\n:-2\r\n");
+    harness.wall_time += 4_900;
+    assert_eq!(harness.run_command("HLEN large"), ":1\r\n");
 }
 
 #[test]
