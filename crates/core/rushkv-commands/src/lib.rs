@@ -27,6 +27,7 @@ mod glob;
 mod growth;
 mod handlers;
 mod item_return;
+mod key_changes;
 mod list;
 mod mutation;
 mod once;
@@ -62,6 +63,7 @@ pub use handlers::dump::check_value_sizes;
 pub use handlers::streams::reads::read_last_stream_id;
 pub use handlers::versions::VERSION_OFFSET_KEY;
 pub use item_return::{ItemReturn, PopSource};
+pub use key_changes::KeyChanges;
 pub use mutation::{
     Change, DecodeError, MUTATION_FORMAT_VERSION, Mutation, MutationBuffer, decode_mutations,
 };

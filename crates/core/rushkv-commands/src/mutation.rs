@@ -231,7 +231,7 @@ pub fn decode_mutations(mut bytes: &[u8]) -> impl Iterator<Item = Result<Mutatio
 }
 
 #[inline]
-fn read_mutation<'a>(
+pub(crate) fn read_mutation<'a>(
     tag: u8,
     input: &mut &'a [u8],
     last_name: &mut Option<&'a [u8]>,

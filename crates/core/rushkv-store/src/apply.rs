@@ -6,9 +6,8 @@
 //! divided into checkpoints.
 
 use std::borrow::Cow;
-use std::ops::Range;
 
-use rushkv_commands::{Change, Header, Key, Keyspace};
+use rushkv_commands::{Change, Header, KeyChanges, Keyspace};
 use rushkv_types::ReplicaId;
 use rushkv_types::storage::{Engine, PartWriter, Scan, StorageResult};
 
@@ -22,14 +21,13 @@ const MAX_POINT_DELETIONS: usize = if cfg!(test) { 8 } else { 512 };
 /// The same limit for the bytes of their keys.
 const MAX_POINT_DELETION_BYTES: usize = 1 << 20;
 
-/// Consecutive changes of one key.
+/// Consecutive changes of one key, and their order.
 pub(crate) struct KeyWrite<'a> {
-    pub key: Key<'a>,
+    pub changes: KeyChanges<'a>,
     /// The keyspace and the position.
     order: u64,
-    /// Indexes into [`SortedWrites::changes`].
-    changes: Range<usize>,
-    has_elements: bool,
+    /// It rises with the version.
+    sequence_number: usize,
 }
 
 impl KeyWrite<'_> {
@@ -42,7 +40,6 @@ impl KeyWrite<'_> {
 #[derive(Default)]
 pub(crate) struct SortedWrites<'a> {
     writes: Vec<KeyWrite<'a>>,
-    changes: Vec<Change<'a>>,
     /// The state after the last payload.
     pub state: Option<PartitionState>,
     /// The user keys that existed before the payloads were all deleted.
@@ -57,10 +54,10 @@ impl<'a> SortedWrites<'a> {
         for payload in payloads {
             sorted.push_payload(Payload::decode_payload(payload)?)?;
         }
-        sorted.writes.sort_unstable_by_key(|write| (write.order, write.changes.start));
+        sorted.writes.sort_unstable_by_key(|write| (write.order, write.sequence_number));
         for run in sorted.writes.chunk_by_mut(|a, b| a.order == b.order) {
-            if run[1..].iter().any(|write| write.key != run[0].key) {
-                run.sort_by_key(|write| (write.key.name.len(), write.key.name));
+            if run[1..].iter().any(|write| write.changes.key != run[0].changes.key) {
+                run.sort_by_key(|write| (write.changes.key.name.len(), write.changes.key.name));
             }
         }
         Ok(sorted)
@@ -68,43 +65,33 @@ impl<'a> SortedWrites<'a> {
 
     /// Iterates over the writes of each key.
     pub fn iter_keys(&self) -> impl Iterator<Item = &[KeyWrite<'a>]> {
-        self.writes.chunk_by(|a, b| a.order == b.order && a.key == b.key)
-    }
-
-    /// Returns the last header that the `writes` of one key set: `Some(None)` if they delete it.
-    pub fn find_last_header(&self, writes: &[KeyWrite<'a>]) -> Option<Option<Header<'a>>> {
-        self.iter_changes(writes).rev().find_map(|change| match *change {
-            Change::PutHeader(header) => Some(Some(header)),
-            Change::DeleteHeader => Some(None),
-            _ => None,
-        })
-    }
-
-    pub fn iter_changes(&self, writes: &[KeyWrite<'a>]) -> impl DoubleEndedIterator<Item = &Change<'a>> {
-        writes.iter().flat_map(|write| &self.changes[write.changes.clone()])
+        self.writes.chunk_by(|a, b| a.order == b.order && a.changes.key == b.changes.key)
     }
 
     fn push_payload(&mut self, payload: Payload<'a>) -> StorageResult<()> {
         self.state = Some(payload.state);
         for &keyspace in payload.get_cleared_keyspaces() {
-            self.writes.retain(|write| write.key.keyspace != keyspace);
+            self.writes.retain(|write| write.changes.key.keyspace != keyspace);
             (self.is_cleared, self.is_reset) = (true, self.is_reset || keyspace == Keyspace::Hidden);
         }
-        let mut last_key = None;
-        for mutation in payload.iter_mutations() {
-            let (key, change) = mutation.map(|mutation| (mutation.key, mutation.change))?;
-            if last_key.replace(key) != Some(key) {
-                let order = (key.keyspace as u64) << POSITION_BITS | layout::compute_position(key.name);
-                let changes = self.changes.len()..self.changes.len();
-                self.writes.push(KeyWrite { key, order, changes, has_elements: false });
-            }
-            let write = self.writes.last_mut().expect("the first mutation starts a write");
-            write.changes.end += 1;
-            write.has_elements |= !matches!(change, Change::PutHeader(_) | Change::DeleteHeader);
-            self.changes.push(change);
-        }
-        Ok(())
+        let push_write = |changes: KeyChanges<'a>| {
+            let order =
+                (changes.key.keyspace as u64) << POSITION_BITS | layout::compute_position(changes.key.name);
+            let sequence_number = self.writes.last().map_or(0, |write| write.sequence_number + 1);
+            self.writes.push(KeyWrite { changes, order, sequence_number });
+        };
+        KeyChanges::visit_runs(payload.mutations, push_write)
+            .map_err(|_| layout::build_corruption("a mutation"))
     }
+}
+
+/// Returns the last header that the `writes` of one key set: `Some(None)` if they delete it.
+pub(crate) fn find_last_header<'a>(writes: &[KeyWrite<'a>]) -> Option<Option<Header<'a>>> {
+    writes.iter().rev().find_map(|write| write.changes.find_last_header())
+}
+
+pub(crate) fn iter_changes<'a>(writes: &[KeyWrite<'a>]) -> impl Iterator<Item = Change<'a>> + Clone {
+    writes.iter().flat_map(|write| write.changes.iter_changes())
 }
 
 /// The [`rushkv_types::storage::ApplyPayloads`] function for the payloads of a [`crate::Store`].
@@ -127,77 +114,101 @@ pub fn apply_payloads(
     }
     let (mut prefix, mut value) = (Vec::new(), Vec::new());
     for writes in sorted.iter_keys() {
-        layout::write_header_key(&mut prefix, replica, writes[0].key, writes[0].get_position());
-        if let Some(header) = sorted.find_last_header(writes) {
+        let key = writes[0].changes.key;
+        layout::write_header_key(&mut prefix, replica, key, writes[0].get_position());
+        if let Some(header) = find_last_header(writes) {
             value.clear();
             header.inspect(|header| header.encode_into(&mut value));
             writer.push_operation(&[&prefix], header.map(|_| value.as_slice()))?;
         }
-        if writes.iter().any(|write| write.has_elements) {
+        if writes.iter().any(|write| write.changes.has_elements) {
             prefix.push(ELEMENT_TAG);
-            let is_range_deleted =
-                sorted.is_reset || sorted.is_cleared && writes[0].key.keyspace == Keyspace::User;
-            apply_elements(engine, &prefix, sorted.iter_changes(writes), is_range_deleted, writer)?;
+            let is_range_deleted = sorted.is_reset || sorted.is_cleared && key.keyspace == Keyspace::User;
+            apply_elements(engine, &prefix, &ElementWrites::new(writes), is_range_deleted, writer)?;
         }
     }
     Ok(())
 }
 
 /// Adds the element operations of one key, whose engine keys start with `prefix`.
-fn apply_elements<'a>(
+fn apply_elements(
     engine: &dyn Engine,
     prefix: &[u8],
-    changes: impl Iterator<Item = &'a Change<'a>>,
+    elements: &ElementWrites<'_, '_>,
     is_range_deleted: bool,
     writer: &mut PartWriter<'_>,
 ) -> StorageResult<()> {
-    let stored_keys;
-    let (mut elements, is_cleared) = collect_element_writes(changes);
-    if is_cleared && !is_range_deleted {
-        stored_keys = list_point_deletions(engine, prefix, &mut writer.tombstone_budget_bytes)?;
-        match &stored_keys {
-            Some(keys) => drop(elements.splice(..0, keys.iter().map(|key| (key.as_slice(), None)))),
+    let mut deleted_keys = Vec::new();
+    if elements.is_cleared() && !is_range_deleted {
+        match list_point_deletions(engine, prefix, &mut writer.tombstone_budget_bytes)? {
+            Some(keys) => deleted_keys = keys,
             None => writer.delete_range(prefix.to_vec()..layout::build_prefix_end(prefix)),
         }
     }
-    for (key, value) in keep_last_writes(elements) {
-        writer.push_operation(&[prefix, key], value)?;
-    }
-    Ok(())
-}
-
-pub(crate) type ElementWrite<'a> = (&'a [u8], Option<&'a [u8]>);
-
-/// Returns the writes of elements after the last deletion of all elements, and whether `changes` have one.
-pub(crate) fn collect_element_writes<'a: 'b, 'b>(
-    changes: impl Iterator<Item = &'b Change<'a>>,
-) -> (Vec<ElementWrite<'a>>, bool) {
-    let (mut elements, mut is_cleared) = (Vec::new(), false);
-    for change in changes {
-        match *change {
-            Change::PutHeader(_) | Change::DeleteHeader => {}
-            Change::PutElement { element, value } => elements.push((element, Some(value))),
-            Change::DeleteElement { element } => elements.push((element, None)),
-            Change::ClearElements { .. } => {
-                elements.clear();
-                is_cleared = true;
+    let mut deleted_keys = deleted_keys.iter().map(Vec::as_slice).peekable();
+    elements.visit_last_writes(|key, value| {
+        while let Some(deleted_key) = deleted_keys.next_if(|&deleted_key| deleted_key <= key) {
+            if deleted_key < key {
+                writer.push_operation(&[prefix, deleted_key], None)?;
             }
         }
-    }
-    (elements, is_cleared)
+        writer.push_operation(&[prefix, key], value)
+    })?;
+    deleted_keys.try_for_each(|key| writer.push_operation(&[prefix, key], None))
 }
 
-/// Sorts `elements`, which are in version order, by key and keeps the last write of each.
-pub(crate) fn keep_last_writes(mut elements: Vec<ElementWrite<'_>>) -> Vec<ElementWrite<'_>> {
-    elements.sort_by_key(|&(key, _)| key);
-    elements.dedup_by(|later, kept| {
-        let is_duplicate = later.0 == kept.0;
-        if is_duplicate {
-            *kept = *later;
+/// The writes of the elements of one key after the last deletion of all of them.
+pub(crate) struct ElementWrites<'a, 'b> {
+    writes: &'b [KeyWrite<'a>],
+    /// The number of changes up to and including that deletion.
+    skipped_count: usize,
+    element_count: usize,
+    /// The keys strictly ascend, like those of a `RESTORE`, so they need no memory for sorting.
+    is_sorted: bool,
+}
+
+fn get_element_write(change: Change<'_>) -> Option<(&[u8], Option<&[u8]>)> {
+    match change {
+        Change::PutElement { element, value } => Some((element, Some(value))),
+        Change::DeleteElement { element } => Some((element, None)),
+        _ => None,
+    }
+}
+
+impl<'a, 'b> ElementWrites<'a, 'b> {
+    pub fn new(writes: &'b [KeyWrite<'a>]) -> Self {
+        let empty = |skipped_count| Self { writes, skipped_count, element_count: 0, is_sorted: true };
+        let (mut elements, mut last_key) = (empty(0), None);
+        for (index, change) in iter_changes(writes).enumerate() {
+            if let Change::ClearElements { .. } = change {
+                (elements, last_key) = (empty(index + 1), None);
+            } else if let Some((key, _)) = get_element_write(change) {
+                elements.is_sorted = elements.is_sorted && last_key.replace(key) < Some(key);
+                elements.element_count += 1;
+            }
         }
-        is_duplicate
-    });
-    elements
+        elements
+    }
+
+    pub fn is_cleared(&self) -> bool {
+        self.skipped_count > 0
+    }
+
+    /// Calls `visit` with the key and the last value of each element, in key order.
+    pub fn visit_last_writes(
+        &self,
+        mut visit: impl FnMut(&'a [u8], Option<&'a [u8]>) -> StorageResult<()>,
+    ) -> StorageResult<()> {
+        let mut elements = iter_changes(self.writes).skip(self.skipped_count).filter_map(get_element_write);
+        if self.is_sorted {
+            return elements.try_for_each(|(key, value)| visit(key, value));
+        }
+        let mut sorted = Vec::with_capacity(self.element_count);
+        sorted.extend(elements);
+        sorted.sort_by_key(|&(key, _)| key);
+        let mut last_writes = sorted.chunk_by(|left, right| left.0 == right.0).filter_map(<[_]>::last);
+        last_writes.try_for_each(|&(key, value)| visit(key, value))
+    }
 }
 
 /// Returns the stored elements under `prefix`, and charges their deletion to `budget_bytes`. Returns `None` if they

@@ -11,7 +11,7 @@ use rushkv_types::Version;
 use rushkv_types::storage::{Engine, Scan, SnapshotId, StorageResult, get_replica_range, parse_entry_key};
 use rushkv_types::superseded::SupersededReplica;
 
-use crate::apply::{KeyWrite, SortedWrites, collect_element_writes, keep_last_writes};
+use crate::apply::{ElementWrites, KeyWrite, SortedWrites, find_last_header, iter_changes};
 use crate::fragments::FragmentJoiner;
 use crate::layout::build_corruption;
 
@@ -74,36 +74,33 @@ pub fn export_log(
         read_log(engine, replica, snapshot)?.into_iter().filter_map(select_payload).collect();
     let sorted = SortedWrites::new(&payloads)?;
     let (mut output, mut key_count) = (Vec::new(), 0);
-    for writes in sorted.iter_keys().filter(|writes| writes[0].key.keyspace == Keyspace::User) {
-        export_key(&mut output, &sorted, writes)?;
+    for writes in sorted.iter_keys().filter(|writes| writes[0].changes.key.keyspace == Keyspace::User) {
+        export_key(&mut output, writes)?;
         key_count += 1;
     }
     Ok((output, key_count))
 }
 
-fn export_key<'a>(
-    output: &mut Vec<u8>,
-    sorted: &SortedWrites<'a>,
-    writes: &[KeyWrite<'a>],
-) -> StorageResult<()> {
-    let (name, header) = (writes[0].key.name, sorted.find_last_header(writes).flatten());
+fn export_key(output: &mut Vec<u8>, writes: &[KeyWrite<'_>]) -> StorageResult<()> {
+    let (name, header) = (writes[0].changes.key.name, find_last_header(writes).flatten());
     let Some(header) = header else {
         encode_request(output, &[b"DEL", name]);
         return Ok(());
     };
     if header.object_type != ObjectType::String {
-        let (elements, is_cleared) = collect_element_writes(sorted.iter_changes(writes));
-        if is_cleared || sorted.iter_changes(writes).any(|change| *change == Change::DeleteHeader) {
+        let elements = ElementWrites::new(writes);
+        if elements.is_cleared() || iter_changes(writes).any(|change| change == Change::DeleteHeader) {
             encode_request(output, &[b"DEL", name]);
         }
         let (mut members, mut deletions) = (Vec::new(), Vec::new());
-        for (element, value) in keep_last_writes(elements) {
+        elements.visit_last_writes(|element, value| {
             match value {
                 _ if !get_exported_elements(header.object_type).contains(&element) => {}
                 Some(value) => members.push((element.to_vec(), value.to_vec())),
                 None => deletions.push(element),
             }
-        }
+            Ok(())
+        })?;
         let convert_error = |_| build_corruption("an element");
         for members in members.chunks(COMMAND_MEMBERS) {
             export_members(output, name, header.object_type, members).map_err(convert_error)?;
