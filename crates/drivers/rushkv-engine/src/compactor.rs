@@ -34,6 +34,10 @@ const GARBAGE_DIVISOR: u64 = 8;
 const MIN_GARBAGE_DIVISOR: u64 = 20;
 /// A compaction of this size may start beside others on an almost full disk.
 const SMALL_COMPACTION_BYTES: u64 = 64 << 20;
+/// The buffers of all compactions may have this multiple of the block cache. One compaction may exceed it, and those with
+/// at most [`USUAL_BUFFER_BYTES`] never wait.
+const BUFFER_BUDGET_FACTOR: usize = 2;
+const USUAL_BUFFER_BYTES: u64 = 2 << 20;
 /// Free space, snapshots and the write rate change without a notification.
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 const CONFLICT_DELAY: Duration = Duration::from_millis(100);
@@ -194,6 +198,7 @@ fn list_tables(database: &DB, jobs: &[Arc<Job>]) -> Result<Vec<Table>, rust_rock
         name: file.name,
         level: file.level as usize,
         byte_count: file.size as u64,
+        entry_count: file.num_entries,
         first_key: file.start_key.unwrap_or_default(),
         last_key: file.end_key.unwrap_or_default(),
     });
@@ -238,7 +243,13 @@ impl Tree {
         let large_jobs =
             state.jobs.iter().filter(|job| job.compaction.input_bytes > self.settings.checkpoint_bytes);
         let allows_large = is_urgent || is_bulk_load || large_jobs.count() < MAX_LARGE_COMPACTIONS;
+        let buffer_bytes: u64 = state.jobs.iter().map(|job| job.compaction.buffer_bytes).sum();
+        let buffer_budget = (BUFFER_BUDGET_FACTOR * self.settings.block_cache_bytes) as u64;
         PickerLimits {
+            max_buffer_bytes: match buffer_bytes <= THREAD_COUNT as u64 * USUAL_BUFFER_BYTES {
+                true => u64::MAX,
+                false => buffer_budget.saturating_sub(buffer_bytes).max(USUAL_BUFFER_BYTES),
+            },
             max_start_bytes: if allows_large { u64::MAX } else { self.settings.checkpoint_bytes },
             max_runs: if self.pacer.are_writers_held() || is_bulk_load { MAX_BACKLOG_RUNS } else { MAX_RUNS },
             max_garbage_bytes: usual_garbage_bytes

@@ -23,6 +23,8 @@ pub(super) const MIN_GARBAGE_BYTES: u64 = if cfg!(test) { 64 << 10 } else { 1 <<
 pub(super) struct Compaction {
     pub input_names: Vec<String>,
     pub input_bytes: u64,
+    /// The estimated memory, which is large only with long keys or large values.
+    pub buffer_bytes: u64,
     pub output_level: usize,
     /// `None` if the inputs are not the newest runs of one shard.
     pub shard_index: Option<usize>,
@@ -41,11 +43,14 @@ pub(super) struct PickerLimits {
     pub max_start_bytes: u64,
     /// The disk space for the output.
     pub max_output_bytes: u64,
+    /// The limit of [`Compaction::buffer_bytes`].
+    pub max_buffer_bytes: u64,
 }
 
 impl PickerLimits {
     fn can_start(self, compaction: &Compaction) -> bool {
         compaction.input_bytes <= self.max_start_bytes
+            && compaction.buffer_bytes <= self.max_buffer_bytes
             && compaction.input_bytes.saturating_sub(compaction.garbage_bytes) <= self.max_output_bytes
     }
 }
@@ -204,7 +209,10 @@ impl<'a> Picker<'a> {
             let merge =
                 self.merge_runs(shard, shard.choose_run_count(limits.max_runs)?, limits).filter(can_start);
             let max_bytes = limits.max_start_bytes.min(limits.max_output_bytes);
-            merge.or_else(|| self.merge_runs(shard, shard.choose_small_run_count(max_bytes)?, limits))
+            merge.or_else(|| {
+                let merge = self.merge_runs(shard, shard.choose_small_run_count(max_bytes)?, limits);
+                merge.filter(|merge| merge.buffer_bytes <= limits.max_buffer_bytes)
+            })
         };
         self.pick_level_zero(limits).filter(can_start).or_else(|| shards.into_iter().find_map(merge_runs))
     }
@@ -285,11 +293,19 @@ impl<'a> Picker<'a> {
         (!inputs.is_empty() && inputs.iter().all(|table| !table.is_busy)).then(|| Compaction {
             input_names: inputs.iter().map(|table| table.name.clone()).collect(),
             input_bytes,
+            buffer_bytes: estimate_buffer_bytes(&inputs),
             output_level,
             shard_index: None,
             garbage_bytes: 0,
         })
     }
+}
+
+/// Returns the memory of a compaction of `inputs`, which are ordered by level. It reads one table of each run at a time.
+fn estimate_buffer_bytes(inputs: &[&Table]) -> u64 {
+    let runs = inputs.chunk_by(|left, right| left.level == right.level && left.level > 0);
+    let run_bytes = runs.filter_map(|run| run.iter().map(|table| table.estimate_buffer_bytes()).max());
+    run_bytes.clone().sum::<u64>() + 2 * run_bytes.max().unwrap_or(0)
 }
 
 /// Returns the first and the last key of `tables`, which is not empty.
@@ -309,6 +325,7 @@ mod tests {
         max_input_bytes: u64::MAX,
         max_start_bytes: u64::MAX,
         max_output_bytes: u64::MAX,
+        max_buffer_bytes: u64::MAX,
     };
 
     /// Returns one table per run, which all cover the keys `first_key..=last_key`.
@@ -362,6 +379,17 @@ mod tests {
             [count_inputs(4, u64::MAX), count_inputs(4, 40 << 20), count_inputs(3, 40 << 20)],
             [Some(13), Some(4), None]
         );
+    }
+
+    #[test]
+    fn a_merge_of_large_values_waits_for_memory() {
+        let can_start = |entry_count| {
+            let mut tables = create_stack(&[16; MAX_RUNS + 1], 0, 9);
+            tables.iter_mut().for_each(|table| table.entry_count = entry_count);
+            let limits = PickerLimits { max_buffer_bytes: 4 << 20, ..LIMITS };
+            Picker::new(&tables, &Boundaries::default(), &[0]).pick_merge(limits).is_some()
+        };
+        assert_eq!([can_start(100_000), can_start(2)], [true, false]);
     }
 
     #[test]

@@ -13,6 +13,9 @@ use super::descriptors::DescriptorLimits;
 use super::tables::{FORMAT_VERSION, is_object_scan, is_within_object};
 use super::{EngineSettings, RocksEngine, convert_error, lock_mutex};
 
+/// A load copies, verifies and decompresses whole blocks. Smaller ones enlarge the indexes and slow compaction.
+pub(super) const BLOCK_BYTES: usize = 8 << 10;
+
 impl RocksEngine {
     /// Returns false if it has met more than `max_skipped_count` deleted or overwritten entries in a row, unless that is 0.
     pub(super) fn scan_tables(
@@ -72,8 +75,7 @@ pub(super) fn estimate_size(database: &DB, start: &[u8], end: &[u8]) -> u64 {
 fn build_table_format() -> BlockBasedOptions {
     let mut table = BlockBasedOptions::default();
     table.set_format_version(FORMAT_VERSION as i32);
-    // A device limits reads per second long before bytes per second. A small collection rarely spans two such blocks.
-    table.set_block_size(16 << 10);
+    table.set_block_size(BLOCK_BYTES);
     // The filters have one entry per object, not per element. Level 0 alone has several to consult per load.
     table.set_bloom_filter(16.0, false);
     table.set_whole_key_filtering(false);

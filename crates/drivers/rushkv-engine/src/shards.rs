@@ -6,6 +6,9 @@
 
 use std::ops::Range;
 
+use super::read::BLOCK_BYTES;
+use super::write::MAX_SHORT_KEY_BYTES;
+
 /// Far more than a shard has runs, because a compaction leaves empty levels below the runs that arrive meanwhile.
 pub(super) const LEVEL_COUNT: usize = 128;
 pub(super) const LAST_LEVEL: usize = LEVEL_COUNT - 1;
@@ -18,6 +21,7 @@ pub(super) struct Table {
     pub name: String,
     pub level: usize,
     pub byte_count: u64,
+    pub entry_count: u64,
     pub first_key: Vec<u8>,
     pub last_key: Vec<u8>,
     /// A compaction in progress reads it.
@@ -25,6 +29,15 @@ pub(super) struct Table {
 }
 
 impl Table {
+    /// Returns about how much memory a compaction needs while it reads or writes such a table: a block as it is stored and
+    /// decompressed, and the index, which has one key per block. The index of short keys is negligible.
+    pub fn estimate_buffer_bytes(&self) -> u64 {
+        let block_bytes = (self.byte_count / self.entry_count.max(1)).max(BLOCK_BYTES as u64);
+        let key_bytes =
+            self.first_key.len().max(self.last_key.len()).saturating_sub(MAX_SHORT_KEY_BYTES) as u64;
+        2 * block_bytes + (self.byte_count / block_bytes * key_bytes).min(self.byte_count)
+    }
+
     pub fn overlaps(&self, first_key: &[u8], last_key: &[u8]) -> bool {
         *self.first_key <= *last_key && *first_key <= *self.last_key
     }
@@ -145,6 +158,7 @@ pub(super) mod tests {
             name,
             level,
             byte_count,
+            entry_count: byte_count / 100,
             first_key: vec![first_key],
             last_key: vec![last_key],
             is_busy: false,

@@ -26,9 +26,10 @@ const SHARDS_PER_COMPACTION: u64 = 3;
 const MIN_SHARD_BYTES: u64 = 2 << 20;
 /// Each run of each shard has a table, whose first and last key are in memory several times. So if those keys are longer
 /// than this on average, a shard has at least [`MIN_SHARD_KEY_RATIO`] times the excess.
-const MAX_SHORT_KEY_BYTES: usize = 512;
+pub(super) const MAX_SHORT_KEY_BYTES: usize = 512;
 const MIN_SHARD_KEY_RATIO: u64 = 4_096;
-const MAX_TABLE_BYTES: u64 = 32 << 20;
+/// Each table needs a descriptor, and loads are slower beyond their limit.
+const MAX_TABLE_BYTES: u64 = 64 << 20;
 const MIN_BURST_BYTES: u64 = 128 << 20;
 /// A lower limit would divide a large store into too many shards.
 const MIN_COMPACTION_BYTES: u64 = 640 << 20;

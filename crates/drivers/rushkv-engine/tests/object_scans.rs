@@ -224,7 +224,7 @@ fn a_scan_that_meets_a_range_deletion_continues_in_rocksdb() {
 fn filters_spare_absent_objects_their_blocks_and_a_damaged_block_is_an_error() {
     let mut fixture = Fixture::new(8 << 20, false);
     let get_keys = |object| build_key(object, 0)..build_key(object, ELEMENT_END);
-    // Objects 78 and 80 are in the middle of the third block.
+    // Objects 78 and 80 are in the fifth block.
     let mut batch = WriteBatch::default();
     (0..200).step_by(2).for_each(|object| batch.push_operation(&[&build_key(object, 0)], Some(&[0; 1_000])));
     fixture.engine.write_batch(&batch).unwrap();

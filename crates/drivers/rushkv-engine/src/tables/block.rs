@@ -14,7 +14,7 @@ use rushkv_runtime::{BlockRead, BlockState, DIRECT_ALIGNMENT, FetchedBlocks};
 use rustix::fs::{Advice, fadvise};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::key_index::KeyIndex;
+use super::key_index::{KeyIndex, KeyIndexBuilder};
 
 pub(crate) const FORMAT_VERSION: u32 = 7;
 const MAGIC_NUMBER: u64 = 0x88e2_41b7_85f4_cff7;
@@ -223,13 +223,13 @@ fn measure_block(block: &[u8]) -> Option<(usize, usize)> {
 
 /// Decodes an index, in which every entry is a restart point. Each key loses its last `suffix_bytes`.
 pub(super) fn decode_index<T: From<BlockHandle>>(block: &[u8], suffix_bytes: usize) -> Option<KeyIndex<T>> {
-    let (mut bytes, mut index) = (&block[..measure_block(block)?.0], KeyIndex::default());
+    let (mut bytes, mut index) = (&block[..measure_block(block)?.0], KeyIndexBuilder::new());
     while !bytes.is_empty() {
         let (0, key_length) = (take_varint(&mut bytes)?, take_varint(&mut bytes)?) else { return None };
         let key = &bytes.split_off(..key_length)?[..key_length.checked_sub(suffix_bytes)?];
         index.push_entry(key, BlockHandle::take_handle(&mut bytes)?.into());
     }
-    Some(index)
+    Some(index.finish_index())
 }
 
 /// Iterates over a block whose keys share their prefixes with their predecessors.

@@ -3,18 +3,16 @@
 use std::borrow::Cow;
 use std::sync::Arc;
 
+use rushkv_types::prefetch_value;
 use rushkv_types::storage::{Scan, Visit};
 
 use super::block::{BlockCursor, KEY_SUFFIX_BYTES, ReadMode};
 use super::filter::PrefixHash;
-use super::key_index::KeyIndex;
-use super::table::{Access, BlockIndex, OpenTable, Table};
+use super::table::{Access, BlockIndex, OpenTable, Table, get_object_head};
+use super::table_set::{Candidate, TableSet};
 
 const DELETION_TYPE: u8 = 0;
 pub(super) const VALUE_TYPE: u8 = 1;
-
-/// Tables that do not overlap, by their largest key: a level, or one table of level 0.
-pub(super) type Run = KeyIndex<Arc<Table>>;
 
 /// Iterates over the entries of one table. The versions of a key are ordered from the newest to the oldest.
 struct TableCursor<'a> {
@@ -26,14 +24,24 @@ struct TableCursor<'a> {
 }
 
 impl<'a> TableCursor<'a> {
-    /// Returns a cursor at the first entry from `start` on, if there is one.
-    fn seek_key(table: &'a OpenTable, start: &[u8], access: &mut Access<'_, '_>) -> Option<Option<Self>> {
-        let partition_index = table.search_index_partition(start);
+    /// Returns a cursor at the first entry from the start of `scan` on, if there is one.
+    fn seek_key(table: &'a OpenTable, scan: Scan<'_>, access: &mut Access<'_, '_>) -> Option<Option<Self>> {
+        let (start, partition_index) = (scan.start, table.search_index_partition(scan.start));
         let Some(partition) = table.read_index_partition(partition_index, access)? else { return Some(None) };
+        partition.prefetch_heads();
         let next_block_index = partition.search_key(start);
         let mut cursor =
             Self { table, partition, partition_index, next_block_index, entry: BlockCursor::default() };
-        if !cursor.read_next_block(access)? {
+        let result = cursor.read_next_block(access);
+        // If the scan continues beyond a block that it waits for, both reads overlap.
+        if result.is_none()
+            && matches!(access.mode, ReadMode::Fetching { .. })
+            && let Some(&handle) = cursor.partition.get_value(cursor.next_block_index + 1)
+            && cursor.partition.compare_key(cursor.next_block_index, scan.end).is_lt()
+        {
+            table.file.read_block(handle, access.mode);
+        }
+        if !result? {
             return Some(None);
         }
         cursor.entry.skip_towards(start)?;
@@ -68,9 +76,9 @@ impl<'a> TableCursor<'a> {
 
 /// Iterates over the entries of one run that are within a scan.
 struct RunCursor<'a> {
-    run: &'a Run,
+    /// The tables after that of `cursor`.
+    later_tables: &'a [Arc<Table>],
     is_oldest_run: bool,
-    table_index: usize,
     cursor: TableCursor<'a>,
 }
 
@@ -88,29 +96,43 @@ struct Merge<'a, 'b, 'c> {
 /// Calls `visit` with the entries of an object scan until it returns false. If that is declined, returns the
 /// key from which the scan must continue.
 pub(super) fn merge_runs(
-    runs: &[Run],
+    tables: &TableSet,
     scan: Scan<'_>,
     mode: &mut ReadMode,
     visit: Visit<'_>,
 ) -> Result<(), Vec<u8>> {
     let mut merge =
         Merge { scan, hash: PrefixHash::new(scan.start), mode, cursors: Vec::new(), last_key: None };
-    let result = merge.visit_entries(runs, visit);
+    let result = merge.visit_entries(tables, visit);
     result.ok_or_else(|| merge.last_key.map_or_else(|| scan.start.to_vec(), |key| [&key[..], &[0]].concat()))
 }
 
 impl<'a> Merge<'a, '_, '_> {
-    fn visit_entries(&mut self, runs: &'a [Run], visit: Visit<'_>) -> Option<()> {
-        let mut table_indexes = Vec::with_capacity(runs.len());
-        // Each filter misses the processor's cache. These misses overlap.
-        for run in runs {
-            let table_index = run.search_key(self.scan.start);
-            run.get_value(table_index).inspect(|table| table.prefetch_filter(self.scan.start, self.hash));
-            table_indexes.push(table_index);
+    /// Returns the partition of the filter in each open table of `candidates`, and prefetches its line. Each step misses the
+    /// processor's cache, and the misses of all tables overlap.
+    fn search_filters(&self, candidates: &[Candidate]) -> Vec<Option<usize>> {
+        candidates.iter().for_each(|candidate| prefetch_value(&*candidate.table));
+        let tables = candidates.iter().map(|candidate| candidate.table.get_open_table());
+        tables.clone().flatten().for_each(OpenTable::prefetch_filter_partitions);
+        let indexes: Vec<_> =
+            tables.clone().map(|table| Some(table?.search_filter_partition(self.scan.start))).collect();
+        for (table, index) in tables.zip(&indexes).filter_map(|(table, index)| table.zip(*index)) {
+            table.prefetch_filter_line(index, self.hash);
         }
+        indexes
+    }
+
+    fn visit_entries(&mut self, tables: &'a TableSet, visit: Visit<'_>) -> Option<()> {
+        let (candidates, head) = (tables.find_candidates(self.scan.start), get_object_head(self.scan.start));
         let mut is_declined = false;
-        for (index, run) in runs.iter().enumerate() {
-            let result = self.seek_run(run, index + 1 == runs.len(), table_indexes[index]);
+        for (index, (candidate, filter_index)) in
+            candidates.iter().zip(self.search_filters(candidates)).enumerate()
+        {
+            let is_oldest_run = index + 1 == candidates.len();
+            let result = match candidate.table.surrounds_head(head) {
+                true => self.seek_table(&candidate.table, filter_index, is_oldest_run, &[]),
+                false => self.seek_run(tables.get_remaining_tables(candidate), is_oldest_run),
+            };
             // A collection needs a block of each run that has it, so all of them are requested together.
             let requests_other_runs =
                 self.last_key.is_some() && matches!(self.mode, ReadMode::Fetching { .. });
@@ -136,40 +158,50 @@ impl<'a> Merge<'a, '_, '_> {
         }
     }
 
-    /// Returns a cursor at the first entry of the scan in the tables of `run` from `first_index` on, if there is one.
+    /// Returns a cursor at the first entry of the scan in `tables`, which are a part of one run, if there is one.
     fn seek_run(
         &mut self,
-        run: &'a Run,
+        mut tables: &'a [Arc<Table>],
         is_oldest_run: bool,
-        first_index: usize,
     ) -> Option<Option<RunCursor<'a>>> {
-        let Scan { start, end, .. } = self.scan;
-        let mut table_index = first_index;
-        while let Some(table) = run.get_value(table_index).filter(|table| table.smallest_key.as_slice() < end)
+        while let Some(table) = tables.split_off_first().filter(|table| *table.smallest_key < *self.scan.end)
         {
-            let table = table.open_table(self.mode).filter(|table| !table.has_deleted_range(self.scan))?;
-            let access = &mut Access { mode: self.mode, is_oldest_run };
-            if table.may_contain(start, self.hash, access)?
-                && let Some(cursor) = TableCursor::seek_key(table, start, access)?
-            {
-                let is_in_range = cursor.entry.get_user_key() < end;
-                return Some(is_in_range.then_some(RunCursor { run, is_oldest_run, table_index, cursor }));
+            if let Some(cursor) = self.seek_table(table, None, is_oldest_run, tables)? {
+                return Some(Some(cursor));
             }
-            table_index += 1;
         }
         Some(None)
+    }
+
+    /// The same for one table. `filter_index` is the partition of its filter, if that has been searched.
+    fn seek_table(
+        &mut self,
+        table: &'a Table,
+        filter_index: Option<usize>,
+        is_oldest_run: bool,
+        later_tables: &'a [Arc<Table>],
+    ) -> Option<Option<RunCursor<'a>>> {
+        let table = table.open_table(self.mode).filter(|table| !table.has_deleted_range(self.scan))?;
+        let filter_index = filter_index.unwrap_or_else(|| table.search_filter_partition(self.scan.start));
+        let access = &mut Access { mode: self.mode, is_oldest_run };
+        if !table.may_contain(filter_index, self.hash, access)? {
+            return Some(None);
+        }
+        let cursor = TableCursor::seek_key(table, self.scan, access)?;
+        let cursor = cursor.filter(|cursor| cursor.entry.get_user_key() < self.scan.end);
+        Some(cursor.map(|cursor| RunCursor { later_tables, is_oldest_run, cursor }))
     }
 
     /// Moves all cursors beyond the last key.
     #[inline]
     fn skip_last_key(&mut self) -> Option<()> {
         let mut index = 0;
-        while let Some(RunCursor { run, is_oldest_run, table_index, cursor }) = self.cursors.get_mut(index) {
+        while let Some(RunCursor { later_tables, is_oldest_run, cursor }) = self.cursors.get_mut(index) {
             if self.last_key.as_deref() != Some(cursor.entry.get_user_key()) {
                 index += 1;
             } else if !cursor.advance_entry(&mut Access { mode: self.mode, is_oldest_run: *is_oldest_run })? {
-                let (run, is_oldest_run, next_index) = (*run, *is_oldest_run, *table_index + 1);
-                let next_cursor = self.seek_run(run, is_oldest_run, next_index)?;
+                let (later_tables, is_oldest_run) = (*later_tables, *is_oldest_run);
+                let next_cursor = self.seek_run(later_tables, is_oldest_run)?;
                 self.cursors.splice(index..=index, next_cursor);
             } else if cursor.entry.get_user_key() >= self.scan.end {
                 self.cursors.remove(index);

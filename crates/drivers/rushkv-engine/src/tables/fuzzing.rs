@@ -12,8 +12,9 @@ use rust_rocksdb::{Options, SstFileWriter};
 use rustix::fs::{MemfdFlags, memfd_create};
 
 use super::block::{BlockFile, ReadMode};
-use super::cursor::{Run, merge_runs};
+use super::cursor::merge_runs;
 use super::table::{MetadataBudget, Table, read_deletions};
+use super::table_set::TableSet;
 use crate::descriptors::DescriptorPool;
 use crate::read::build_checkpoint_options;
 use crate::{EngineSettings, build_options};
@@ -111,11 +112,8 @@ impl TableFuzzer {
         sample.write_edits(edits.as_chunks().0);
         read_deletions(&sample.path);
         let budget = Arc::new(MetadataBudget::new(1 << 20, DescriptorPool::new(1)));
-        let (mut runs, mut entry_count) = ([Run::default()], 0);
-        runs[0].push_entry(
-            &build_key(OBJECT_COUNT, 0),
-            Arc::new(Table::new(sample.path.clone(), Vec::new(), budget, false)),
-        );
+        let table = Table::new(sample.path.clone(), [Vec::new(), build_key(OBJECT_COUNT, 0)], budget, false);
+        let (tables, mut entry_count) = (TableSet::new(vec![vec![Arc::new(table)]]), 0);
         for object in 0..OBJECT_COUNT {
             let (start, end) = (build_key(object, 0), build_key(object, ELEMENT_COUNT));
             let scan = Scan { start: &start, end: &end, is_reverse: false, snapshot: None };
@@ -123,7 +121,7 @@ impl TableFuzzer {
                 entry_count += 1;
                 true
             };
-            merge_runs(&runs, scan, &mut ReadMode::Blocking, &mut count_entry).ok();
+            merge_runs(&tables, scan, &mut ReadMode::Blocking, &mut count_entry).ok();
         }
         entry_count
     }

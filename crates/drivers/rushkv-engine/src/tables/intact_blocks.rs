@@ -24,7 +24,7 @@ fn get_sequence_number(entry: &BlockCursor) -> u64 {
 
 fn list_entries(index: &BlockIndex) -> Vec<(Vec<u8>, Option<BlockHandle>)> {
     let entries = index.iter_values().enumerate();
-    entries.map(|(position, handle)| (index.get_key(position).to_vec(), Some(*handle))).collect()
+    entries.map(|(position, handle)| (index.build_key(position), Some(*handle))).collect()
 }
 
 impl IntactBlocks {

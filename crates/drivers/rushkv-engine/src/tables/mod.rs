@@ -13,6 +13,7 @@ mod fuzzing;
 mod intact_blocks;
 mod key_index;
 mod table;
+mod table_set;
 
 use std::collections::HashMap;
 use std::sync::{Arc, Mutex, PoisonError, RwLock};
@@ -24,11 +25,12 @@ use rust_rocksdb::{ColumnFamilyMetaDataOptions, DB};
 use self::block::ReadMode;
 
 pub(super) use self::block::{FORMAT_VERSION, read_format_version};
-use self::cursor::{Run, merge_runs};
+use self::cursor::merge_runs;
 pub use self::fuzzing::TableFuzzer;
 pub(super) use self::intact_blocks::IntactBlocks;
 pub(super) use self::table::{Deletions, merge_ranges, read_deletions};
 use self::table::{MetadataBudget, Table};
+use self::table_set::{Run, TableSet};
 use super::descriptors::{DescriptorLimits, DescriptorPool};
 use super::lock_mutex;
 
@@ -37,8 +39,8 @@ const MAX_FETCHED_BYTES: usize = 256 << 10;
 
 /// See the module documentation. It keeps the tables open, so [`Self::refresh_tables`] must follow each change of them.
 pub(super) struct TableReader {
-    /// The runs from the newest to the oldest. The event loop scans under the read lock, so it never closes a file.
-    runs: RwLock<Arc<[Run]>>,
+    /// The event loop scans under the read lock, so it never closes a file.
+    tables: RwLock<Arc<TableSet>>,
     /// `None` while the database is not open. The lock also orders the refreshes.
     database: Mutex<Option<&'static DB>>,
     budget: Arc<MetadataBudget>,
@@ -58,7 +60,7 @@ impl TableReader {
     /// `metadata_bytes` is the budget for the partitions of indexes and filters.
     pub fn new(metadata_bytes: usize, uses_direct_io: bool) -> Self {
         Self {
-            runs: RwLock::default(),
+            tables: RwLock::default(),
             database: Mutex::default(),
             budget: Arc::new(MetadataBudget::new(
                 metadata_bytes,
@@ -77,30 +79,31 @@ impl TableReader {
     /// Makes later scans see the current tables of the database.
     pub fn refresh_tables(&self) {
         let database = lock_mutex(&self.database);
-        let old_runs = self.get_runs();
-        let runs = database.map_or_else(Vec::new, |database| self.list_runs(database, &old_runs)).into();
-        *self.runs.write().unwrap_or_else(PoisonError::into_inner) = runs;
+        let old_tables = self.get_tables();
+        let runs = database.map_or_else(Vec::new, |database| self.list_runs(database, &old_tables));
+        let tables = Arc::new(TableSet::new(runs));
+        *self.tables.write().unwrap_or_else(PoisonError::into_inner) = tables;
     }
 
     /// Runs an object scan. If it declines, it returns the key from which the scan must continue.
     pub fn scan_object(&self, scan: Scan<'_>, visit: Visit<'_>) -> Result<(), Vec<u8>> {
-        merge_runs(&self.get_runs(), scan, &mut ReadMode::Blocking, visit)
+        merge_runs(&self.get_tables(), scan, &mut ReadMode::Blocking, visit)
     }
 
     /// Like [`Self::scan_object`], but returns false instead of waiting for anything.
     pub fn scan_fetched_object(&self, scan: Scan<'_>, blocks: &mut FetchedBlocks, visit: Visit<'_>) -> bool {
         let mode = &mut ReadMode::Fetching { remaining_bytes: MAX_FETCHED_BYTES, blocks };
-        self.runs.try_read().is_ok_and(|runs| merge_runs(&runs, scan, mode, visit).is_ok())
+        self.tables.try_read().is_ok_and(|tables| merge_runs(&tables, scan, mode, visit).is_ok())
     }
 
-    fn get_runs(&self) -> Arc<[Run]> {
-        self.runs.read().unwrap_or_else(PoisonError::into_inner).clone()
+    fn get_tables(&self) -> Arc<TableSet> {
+        self.tables.read().unwrap_or_else(PoisonError::into_inner).clone()
     }
 
-    /// Returns the runs of `database`. They share the tables that `old_runs` already has.
-    fn list_runs(&self, database: &DB, old_runs: &[Run]) -> Vec<Run> {
+    /// Returns the runs of `database`. They share the tables that `old_tables` already has.
+    fn list_runs(&self, database: &DB, old_tables: &TableSet) -> Vec<Run> {
         let old_tables: HashMap<_, _> =
-            old_runs.iter().flat_map(Run::iter_values).map(|table| (table.path.as_os_str(), table)).collect();
+            old_tables.iter_tables().map(|table| (table.path.as_os_str(), table)).collect();
         let mut runs = Vec::new();
         for level in database.get_column_family_metadata_with_options(&ColumnFamilyMetaDataOptions::new()) {
             for (index, file) in level.sst_files().enumerate() {
@@ -110,9 +113,10 @@ impl TableReader {
                 }
                 let path = database.path().join(file.relative_filename().trim_start_matches('/'));
                 let table = old_tables.get(path.as_os_str()).copied().cloned().unwrap_or_else(|| {
-                    Arc::new(Table::new(path, file.smallest_key(), self.budget.clone(), self.uses_direct_io))
+                    let keys = [file.smallest_key(), file.largest_key()];
+                    Arc::new(Table::new(path, keys, self.budget.clone(), self.uses_direct_io))
                 });
-                runs.last_mut().expect("the first table starts a run").push_entry(&file.largest_key(), table);
+                runs.last_mut().expect("the first table starts a run").push(table);
             }
         }
         runs

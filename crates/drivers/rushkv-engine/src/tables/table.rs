@@ -5,8 +5,9 @@ use std::collections::HashMap;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicUsize, Ordering};
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, Mutex, OnceLock};
 
+use rushkv_types::prefetch_value;
 use rushkv_types::storage::{OBJECT_PREFIX_BYTES, Scan};
 
 use super::block::{
@@ -15,10 +16,13 @@ use super::block::{
 use super::filter::{Filter, PrefixHash};
 use super::key_index::KeyIndex;
 use crate::descriptors::{DescriptorPermit, DescriptorPool};
+use crate::lock_mutex;
 
-/// An open table keeps its index, or the top level of that, in memory. With keys of kilobytes, either is about as large as
-/// the data, so a table with more than this per data block is left to RocksDB, whose cache is bounded.
+/// An open table keeps its index, or the top level of that, in memory. With keys of kilobytes that share little, either is
+/// about as large as the data, so a table with more than this per data block is left to RocksDB, whose cache is bounded.
 const MAX_INDEX_ENTRY_BYTES: usize = 1024;
+/// Only one thread at a time opens a table whose stored index exceeds this size.
+const LARGE_INDEX_BYTES: usize = 1 << 20;
 
 /// The memory for the partitions of all indexes and filters. Keys are hashed, so each partition of a level is as likely
 /// to be needed as any other, and evicting one gains nothing. One that does not fit is read again by each load.
@@ -27,11 +31,13 @@ pub(super) struct MetadataBudget {
     used_bytes: AtomicUsize,
     /// One for each open table.
     descriptors: DescriptorPool,
+    /// See [`LARGE_INDEX_BYTES`].
+    large_index_lock: Mutex<()>,
 }
 
 impl MetadataBudget {
     pub fn new(max_bytes: usize, descriptors: DescriptorPool) -> Self {
-        Self { max_bytes, used_bytes: AtomicUsize::new(0), descriptors }
+        Self { max_bytes, used_bytes: AtomicUsize::new(0), descriptors, large_index_lock: Mutex::default() }
     }
 
     /// The oldest run is the largest, and so has the coldest partitions. It leaves a quarter to the others.
@@ -71,8 +77,7 @@ trait Metadata: Clone {
 
 impl Metadata for BlockIndex {
     fn decode_block(block: &[u8], suffix_bytes: usize) -> Option<Self> {
-        // The clone has no spare capacity.
-        decode_index(block, suffix_bytes).as_ref().cloned()
+        decode_index(block, suffix_bytes)
     }
 
     fn get_byte_count(&self) -> usize {
@@ -129,40 +134,66 @@ impl<T: Metadata> Directory<T> {
     }
 }
 
+/// Returns the first 16 bytes of `key`, padded with zeros. They have the order of the keys, and an object has only one value.
+pub(super) fn get_object_head(key: &[u8]) -> u128 {
+    let pad_with_zeros = || std::array::from_fn(|index| key.get(index).copied().unwrap_or(0));
+    u128::from_be_bytes(key.first_chunk().copied().unwrap_or_else(pad_with_zeros))
+}
+
 /// A table of the database, which the first blocking scan opens.
 pub(super) struct Table {
     pub path: PathBuf,
     pub smallest_key: Vec<u8>,
+    pub largest_key: Vec<u8>,
+    /// [`get_object_head`] of both keys.
+    heads: [u128; 2],
     budget: Arc<MetadataBudget>,
     uses_direct_io: bool,
-    contents: OnceLock<OpenTable>,
+    /// It holds `None` if the table is left to RocksDB.
+    contents: OnceLock<Option<OpenTable>>,
 }
 
 impl Table {
-    pub fn new(
-        path: PathBuf,
-        smallest_key: Vec<u8>,
-        budget: Arc<MetadataBudget>,
-        uses_direct_io: bool,
-    ) -> Self {
-        Self { path, smallest_key, budget, uses_direct_io, contents: OnceLock::new() }
+    /// `keys` are the smallest and the largest key.
+    pub fn new(path: PathBuf, keys: [Vec<u8>; 2], budget: Arc<MetadataBudget>, uses_direct_io: bool) -> Self {
+        let heads = keys.each_ref().map(|key| get_object_head(key));
+        let [smallest_key, largest_key] = keys;
+        Self { path, smallest_key, largest_key, heads, budget, uses_direct_io, contents: OnceLock::new() }
     }
 
-    /// Prefetches what [`OpenTable::may_contain`] needs, as far as it is in memory.
-    pub fn prefetch_filter(&self, start: &[u8], hash: PrefixHash) {
-        let filter = self.contents.get().and_then(|table| match &table.filter {
-            Directory::Whole(filter) => Some(filter),
-            Directory::Partitioned(partitions) => partitions.get_value(partitions.search_key(start))?.1.get(),
-        });
-        filter.inspect(|filter| filter.prefetch_line(hash));
+    /// Returns true only if all keys with `head` lie between the bounds of this table.
+    #[inline]
+    pub fn surrounds_head(&self, head: u128) -> bool {
+        self.heads[0] < head && head < self.heads[1]
     }
 
+    #[inline]
+    pub fn get_open_table(&self) -> Option<&OpenTable> {
+        self.contents.get()?.as_ref()
+    }
+
+    #[inline]
     pub fn open_table(&self, mode: &ReadMode) -> Option<&OpenTable> {
         if self.contents.get().is_none() && matches!(mode, ReadMode::Blocking) {
-            // Another thread may have been faster.
-            self.contents.set(OpenTable::open(self)?).ok();
+            self.read_contents()?;
         }
-        self.contents.get()
+        self.get_open_table()
+    }
+
+    /// Sets `contents`, unless a read fails or no descriptor is free. Another thread may be faster.
+    #[cold]
+    fn read_contents(&self) -> Option<()> {
+        let permit = self.budget.descriptors.acquire_permit()?;
+        let description = TableDescription::read_from(&self.path, self.uses_direct_io)?;
+        let is_large = description.find_number("rocksdb.index.size")? > LARGE_INDEX_BYTES;
+        let _guard = is_large.then(|| lock_mutex(&self.budget.large_index_lock));
+        if self.contents.get().is_none() {
+            let block_count = description.find_number("rocksdb.num.data.blocks")?;
+            let max_bytes = block_count.saturating_mul(MAX_INDEX_ENTRY_BYTES).max(LARGE_INDEX_BYTES / 4);
+            let table = OpenTable::open(description, permit, &self.budget)?;
+            self.contents.set(Some(table).filter(|table| table.index.get_byte_count() <= max_bytes)).ok();
+        }
+        Some(())
     }
 }
 
@@ -286,22 +317,21 @@ pub(crate) fn read_deletions(path: &Path) -> Option<Deletions> {
 }
 
 impl OpenTable {
-    fn open(table: &Table) -> Option<Self> {
-        let _permit = table.budget.descriptors.acquire_permit()?;
-        let description = TableDescription::read_from(&table.path, table.uses_direct_io)?;
+    fn open(
+        description: TableDescription,
+        _permit: DescriptorPermit,
+        budget: &Arc<MetadataBudget>,
+    ) -> Option<Self> {
         let TableDescription { file, blocks, .. } = &description;
         let find_handle = |name: &str| description.find_handle(name);
         let read_block = |handle| file.read_block(handle, &mut ReadMode::Blocking);
-        let index_entry_bytes = description.find_number("rocksdb.index.size")?
-            / description.find_number("rocksdb.num.data.blocks")?.max(1);
         let is_supported = (description.has_index_type(0) || description.has_index_type(2))
             && description.has_property("rocksdb.index.value.is.delta.encoded", &[1])
             && description.has_property(
                 "rocksdb.prefix.extractor.name",
                 format!("rocksdb.FixedPrefix.{OBJECT_PREFIX_BYTES}").as_bytes(),
             )
-            && !blocks.contains_key("rocksdb.compression_dict")
-            && index_entry_bytes <= MAX_INDEX_ENTRY_BYTES;
+            && !blocks.contains_key("rocksdb.compression_dict");
         if !is_supported {
             return None;
         }
@@ -317,7 +347,7 @@ impl OpenTable {
             [None, None] => Directory::Whole(Filter::default()),
         };
         let deleted_ranges = description.read_deleted_ranges()?;
-        let share = BudgetShare { budget: table.budget.clone(), byte_count: AtomicUsize::new(0) };
+        let share = BudgetShare { budget: budget.clone(), byte_count: AtomicUsize::new(0) };
         share.add_bytes(index.get_byte_count() + filter.get_byte_count());
         Some(Self { file: description.file, deleted_ranges, filter, index, suffix_bytes, share, _permit })
     }
@@ -328,14 +358,52 @@ impl OpenTable {
         self.deleted_ranges.get(index).is_some_and(|range| range.start.as_slice() < scan.end)
     }
 
-    /// Returns false if the object with `hash` has no key from `start` on. The partition of `start` decides that,
-    /// because it also has the first prefix of the next one.
-    pub fn may_contain(&self, start: &[u8], hash: PrefixHash, access: &mut Access<'_, '_>) -> Option<bool> {
-        let filter = self.read_partition(&self.filter, self.filter.search_partition(start), access)?;
+    /// Prefetches what [`Self::search_filter_partition`] reads.
+    #[inline]
+    pub fn prefetch_filter_partitions(&self) {
+        if let Directory::Partitioned(partitions) = &self.filter {
+            partitions.prefetch_heads();
+        }
+    }
+
+    /// Returns the partition of the filter for a scan from `start`, and prefetches what [`Self::prefetch_filter_line`] reads.
+    #[inline]
+    pub fn search_filter_partition(&self, start: &[u8]) -> usize {
+        let index = self.filter.search_partition(start);
+        if let Directory::Partitioned(partitions) = &self.filter {
+            partitions.get_value(index).into_iter().for_each(prefetch_value);
+        }
+        index
+    }
+
+    /// Prefetches what [`Self::may_contain`] reads, as far as it is in memory.
+    #[inline]
+    pub fn prefetch_filter_line(&self, partition_index: usize, hash: PrefixHash) {
+        let filter = match &self.filter {
+            Directory::Whole(filter) => Some(filter),
+            Directory::Partitioned(partitions) => {
+                partitions.get_value(partition_index).and_then(|each| each.1.get())
+            }
+        };
+        filter.inspect(|filter| filter.prefetch_line(hash));
+    }
+
+    /// Returns false if the object with `hash` has no key from the start of a scan on. The partition of that start decides
+    /// this, because it also has the first prefix of the next one.
+    pub fn may_contain(
+        &self,
+        partition_index: usize,
+        hash: PrefixHash,
+        access: &mut Access<'_, '_>,
+    ) -> Option<bool> {
+        let filter = self.read_partition(&self.filter, partition_index, access)?;
         Some(filter.is_none_or(|filter| filter.may_contain(hash)))
     }
 
     pub fn search_index_partition(&self, key: &[u8]) -> usize {
+        if let Directory::Partitioned(partitions) = &self.index {
+            partitions.prefetch_heads();
+        }
         self.index.search_partition(key)
     }
 
