@@ -108,7 +108,6 @@ class MemoryTest(unittest.TestCase):
         wait_until(has_two_copies, "two full copies of each partition")
         self.assert_memory_limit(cluster.servers[:2])
 
-    @known_issue("exceeds --memory")
     def test_collection_with_a_long_name_stays_within_the_limit(self) -> None:
         cluster, name = self.start_cluster(3, 1), os.urandom(17_000)
         for start in range(0, 8_000, 1_000):
