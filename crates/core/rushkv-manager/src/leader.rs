@@ -355,8 +355,8 @@ impl Leader {
         let state = consensus.get_state().clone();
         ClusterView {
             stores: self.liveness.build_views(&state.map, now),
-            loads: self.liveness.loads.publish_loads(now),
             primary_limits: self.liveness.update_primary_limits(now),
+            loads: self.liveness.loads.publish_loads(now),
             overdue_reports: self
                 .service_times
                 .list_overdue_reports(self.liveness.get_listening_duration(now), now),
@@ -386,9 +386,7 @@ impl Leader {
     ) -> ManagerReply {
         let (map, mut extensions) = (&consensus.get_state().map, Extensions::default());
         map.get_versions().write_to(&mut extensions);
-        if self.liveness.outliers.is_excluded(sender) {
-            extensions.set(&rushkv_types::starvation::Exclusion);
-        }
+        self.liveness.outliers.write_extensions(sender, &mut extensions);
         ManagerReply::Heartbeat {
             store: sender.store,
             sent_at,

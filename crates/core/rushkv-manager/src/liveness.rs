@@ -5,8 +5,9 @@ use std::sync::Arc;
 
 use rushkv_placement::Availability;
 use rushkv_types::control::{Heartbeat, LogDetails, LogSuffix, ReplicaPosition, StoreReport};
+use rushkv_types::extension::Extensions;
 use rushkv_types::server_details::ServerDetails;
-use rushkv_types::starvation::CpuDeficit;
+use rushkv_types::starvation::{CpuDeficit, CpuUsage};
 use rushkv_types::superseded::{SalvagedReplicas, SupersededReplica, SupersededReplicas};
 use rushkv_types::{ClusterMap, Duration, EntryId, Instant, Member, PartitionId, StoreId};
 
@@ -16,7 +17,7 @@ use crate::broken_links::{BrokenLinks, LinkView};
 use crate::leader::HEARTBEAT_WINDOW;
 use crate::link_checks::LinkChecks;
 use crate::load::LoadTable;
-use crate::outliers::{Outliers, StoreSample};
+use crate::outliers::{MIN_BUSY_PERCENT, Outliers, StoreSample};
 
 /// Reports that follow the previous one sooner than this are not load samples.
 const MIN_SAMPLE_INTERVAL: Duration = Duration::from_millis(700);
@@ -24,6 +25,8 @@ const MIN_SAMPLE_INTERVAL: Duration = Duration::from_millis(700);
 const SATURATION_HOLD_PERIOD: Duration = Duration::from_secs(2);
 /// A longer saturation may be the result of imbalance, so reports count again.
 const MAX_SATURATION_PERIOD: Duration = Duration::from_secs(45);
+/// A new leader needs the reports of all stores, and these need its tolerated wait, before it can compare them.
+const MIN_OUTLIER_OBSERVATION: Duration = Duration::from_secs(3);
 /// A recovery with data loss ignores the log of a stopped server, so a short absence timeout must not declare it stopped.
 const MIN_STOPPED_SILENCE: Duration = Duration::from_secs(1);
 /// Faults within this time of the previous one count as the same fault.
@@ -64,6 +67,7 @@ struct StoreActivity {
     backup_read_rate: u32,
     details: Arc<ServerDetails>,
     cpu_deficit: CpuDeficit,
+    cpu_usage: CpuUsage,
     has_clock_disagreement: bool,
     /// Sorted by partition.
     positions: Arc<[ReplicaPosition]>,
@@ -74,6 +78,20 @@ struct StoreActivity {
 }
 
 impl StoreActivity {
+    /// Records what accompanies a report that covers a whole interval.
+    fn record_load(&mut self, backup_read_rate: u32, extensions: &Extensions) {
+        self.backup_read_rate = backup_read_rate;
+        self.details = Arc::new(extensions.get().ok().flatten().unwrap_or_default());
+        // A server of 0.3.0 reports only whether it has had a backlog.
+        let busy_percent = if self.report.is_saturated { 100 } else { 0 };
+        self.cpu_usage =
+            extensions.get().ok().flatten().unwrap_or(CpuUsage { busy_percent, ..CpuUsage::default() });
+    }
+
+    fn is_saturated(&self) -> bool {
+        self.cpu_usage.busy_percent >= MIN_BUSY_PERCENT
+    }
+
     fn count_recent_faults(&self, now: Instant) -> u32 {
         let forgotten_count = (now - self.fault_at).as_secs() / FAULT_DECAY_PERIOD.as_secs();
         self.fault_count.saturating_sub(forgotten_count as u32)
@@ -214,7 +232,7 @@ impl Liveness {
         if activity.incarnation != sender.incarnation {
             activity.incarnation = sender.incarnation;
             (activity.heartbeat_sent_at, activity.report_sent_at) = (Instant::ZERO, Instant::ZERO);
-            activity.report = Arc::default();
+            (activity.report, activity.cpu_usage) = Default::default();
             activity.stable_at = activity.stable_at.max(now + stability_period);
         } else if heartbeat.sent_at < activity.heartbeat_sent_at {
             return false;
@@ -253,10 +271,10 @@ impl Liveness {
                 activity.superseded = superseded.unwrap_or_default().0.into();
             }
             if is_full_interval {
-                activity.backup_read_rate = heartbeat.backup_read_rate;
-                activity.details = Arc::new(heartbeat.extensions.get().ok().flatten().unwrap_or_default());
+                activity.record_load(heartbeat.backup_read_rate, &heartbeat.extensions);
             }
-            let is_sample = !self.detect_saturation(&report, now) && is_full_interval;
+            let is_saturated = activity.is_saturated();
+            let is_sample = !self.detect_saturation(is_saturated, now) && is_full_interval;
             for primary in &report.primaries {
                 if map
                     .partitions
@@ -304,25 +322,35 @@ impl Liveness {
         self.broken_links.build_view(self.replacement_timeout.max(self.absence_timeout), now)
     }
 
-    /// Returns the largest number of primaries for each store that is slower than the others.
+    /// Returns the largest number of primaries for each store that lacks CPU time.
     pub fn update_primary_limits(&mut self, now: Instant) -> BTreeMap<StoreId, usize> {
         let stores = self
             .stores
             .iter()
             .filter(|(_, activity)| activity.heard_at.is_some_and(|time| now - time < self.absence_timeout));
+        self.outliers.postpone_detection(self.listening_since + MIN_OUTLIER_OBSERVATION);
         let samples = stores.map(|(&store, activity)| {
             let member = Member { store, incarnation: activity.incarnation };
-            StoreSample::new(member, &activity.report, activity.backup_read_rate, activity.cpu_deficit)
+            let StoreActivity { ref report, backup_read_rate, cpu_usage, cpu_deficit, .. } = *activity;
+            let is_shedding = !activity.details.shed_rates.is_empty();
+            StoreSample::new(member, report, backup_read_rate, cpu_usage, cpu_deficit, is_shedding)
         });
-        self.outliers.update_limits(&samples.collect::<Vec<_>>(), now)
+        let limits = self.outliers.update_limits(&samples.collect::<Vec<_>>(), now);
+        // The planner must know which partitions are hot, although a saturation suspends the estimates.
+        let reports =
+            limits.keys().filter_map(|store| self.stores.get(store)).filter(|store| store.is_saturated());
+        reports
+            .flat_map(|store| &store.report.primaries)
+            .for_each(|primary| self.loads.publish_report(primary));
+        limits
     }
 
     /// Returns whether the cluster is overloaded. The rates then show capacities, not the demand. Only the
     /// slowest stores may be saturated, because the clients' requests accumulate there.
-    fn detect_saturation(&mut self, report: &StoreReport, now: Instant) -> bool {
-        if report.is_saturated && now + SATURATION_HOLD_PERIOD / 2 >= self.saturated_until {
+    fn detect_saturation(&mut self, is_reporter_saturated: bool, now: Instant) -> bool {
+        if is_reporter_saturated && now + SATURATION_HOLD_PERIOD / 2 >= self.saturated_until {
             let stores = self.stores.values().filter(|store| now - store.working_at < self.absence_timeout);
-            if 12 * stores.clone().filter(|store| store.report.is_saturated).count() >= stores.count() {
+            if 12 * stores.clone().filter(|store| store.is_saturated()).count() >= stores.count() {
                 if now >= self.saturated_until {
                     self.saturated_since = now;
                 }

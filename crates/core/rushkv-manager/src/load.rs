@@ -88,6 +88,13 @@ impl LoadTable {
         self.estimators.iter().map(|estimator| estimator.recent_rate).collect()
     }
 
+    /// Raises the published rate of the partition of `report` to its rate, without waiting for a steady load.
+    pub fn publish_report(&mut self, report: &PrimaryReport) {
+        if let Some(estimator) = self.estimators.get_mut(report.partition.to_index()) {
+            estimator.published_rate = estimator.published_rate.max(estimator.recent_rate.unwrap_or(0));
+        }
+    }
+
     /// Makes the next publication wait for a full set of new samples.
     pub fn discard_samples(&mut self, now: Instant) {
         self.published_at = Some(now);

@@ -145,11 +145,17 @@ fn get_min_gain(limit: u64) -> u64 {
 }
 
 impl Balancer<'_> {
-    /// Passes the hottest primaries of `source` to their least loaded backups, until it is within its limit.
+    /// Passes the hottest primaries of `source` to their least loaded backups, until it is within its limit. One that exceeds the
+    /// mean load of a store goes last, because it would saturate its next primary too.
     fn enforce_primary_limit(&mut self, source: usize) {
         let Some(primary_limit) = self.model.stores[source].primary_limit else { return };
         let mut indexes = self.model.stores[source].primaries.clone();
-        indexes.sort_by_key(|index| Reverse(self.model.partitions[*index].load));
+        let total_load: u64 = self.model.stores.iter().map(|store| store.load).sum();
+        let mean_load = total_load / self.model.stores.len() as u64;
+        indexes.sort_by_key(|index| {
+            let load = self.model.partitions[*index].load;
+            (load > mean_load, Reverse(load))
+        });
         for index in indexes {
             let (stores, partition) = (&self.model.stores, &self.model.partitions[index]);
             if stores[source].primaries.len() <= primary_limit || self.model.is_plan_full() {

@@ -73,38 +73,16 @@ fn regression_plans_pass() {
     let paths: Vec<_> = std::fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path()).collect();
     assert!(!paths.is_empty());
     for path in paths {
-        // That seed of `lossy_primary_evicts_its_last_full_backup` shows the known issue of a lossy primary with one backup.
-        run_passing_simulation(&[
-            "--plan",
-            path.to_str().unwrap(),
-            "--seeds",
-            "16",
-            "--expect-outage",
-            "300076817",
-        ]);
+        run_passing_simulation(&["--plan", path.to_str().unwrap(), "--seeds", "16"]);
     }
-}
-
-fn run_known_issue_plan(name: &str) {
-    let path = format!("{}/tests/known_issues/{name}.json", env!("CARGO_MANIFEST_DIR"));
-    run_passing_simulation(&["--plan", &path, "--seeds", "200"]);
-}
-
-#[test]
-#[should_panic(expected = "no write and read completed within 10 s")]
-fn known_issue_only_copy_on_a_slow_link_recovers_late() {
-    let path = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/known_issues/only_copy_on_a_slow_link.json");
-    run_passing_simulation(&["--plan", path]);
 }
 
 #[test]
 #[should_panic(expected = "no write and read completed within 10 s")]
 fn known_issue_primary_with_a_delay_below_the_timeout_keeps_its_role() {
-    run_known_issue_plan("primary_with_a_delay_below_the_timeout");
-}
-
-#[test]
-#[should_panic(expected = "no write and read completed within 10 s")]
-fn known_issue_lossy_primary_with_one_backup_keeps_its_role() {
-    run_known_issue_plan("lossy_primary_with_one_backup");
+    let path = concat!(
+        env!("CARGO_MANIFEST_DIR"),
+        "/tests/known_issues/primary_with_a_delay_below_the_timeout.json"
+    );
+    run_passing_simulation(&["--plan", path, "--seeds", "200"]);
 }

@@ -146,8 +146,8 @@ pub fn add_health(view: &ClusterView, plan: &Plan, mut status: ClusterStatus) ->
     }));
     status.warnings.extend(view.primary_limits.iter().take(MAX_NAMED_SERVER_COUNT).map(|(store, limit)| {
         format!(
-            "server {} is slower than the others, or has recently waited for a core, so it gets at most {limit} primaries. \
-             Check its CPU quota and the other load of its host",
+            "server {} has recently lacked CPU time, so it gets at most {limit} primaries. \
+             Check its CPU quota, the other load of its host and its hot keys",
             view.state.get_address(*store)
         )
     }));

@@ -41,6 +41,7 @@ impl Health {
 pub(crate) struct HealthRecord {
     pub health: Health,
     failed_at: RunTime,
+    recovered_at: RunTime,
     backoff: Backoff,
     flapping_until: RunTime,
 }
@@ -49,6 +50,12 @@ impl HealthRecord {
     /// Returns for how long the resource has not worked, or `None` if it works.
     pub fn get_failure_duration(&self, now: RunTime) -> Option<Duration> {
         (!self.health.is_working()).then(|| now - self.failed_at)
+    }
+
+    /// Returns whether the resource has failed repeatedly, and its latest failure lasts or has ended within `period`.
+    pub fn is_relapsing(&self, period: Duration, now: RunTime) -> bool {
+        self.backoff.count_failures(&FLAP_RULE, now) >= FLAP_RULE.free_count
+            && (!self.health.is_working() || now - self.recovered_at <= period)
     }
 
     /// Records a classification. If the resource has resumed working, returns how long it had failed.
@@ -61,6 +68,7 @@ impl HealthRecord {
         let failure_duration = self.get_failure_duration(now).filter(|_| observed.is_working());
         if failure_duration.is_some() {
             self.backoff.record_failure(&FLAP_RULE, now);
+            self.recovered_at = now;
             self.flapping_until = now + self.backoff.compute_delay(&FLAP_RULE, takeover_delay, now);
         } else if self.health.is_working() {
             self.failed_at = now;

@@ -2,7 +2,7 @@
 //!
 //! | Step | Module |
 //! |---|---|
-//! | Measure: one latency window per peer, for the manager and for the disk | [`window`], [`tail`], [`peer`], [`disk`], [`engine`], [`saturation`], [`starvation`] |
+//! | Measure: one latency window per peer, for the manager and for the disk | [`window`], [`tail`], [`stalls`], [`peer`], [`disk`], [`engine`], [`saturation`], [`starvation`] |
 //! | Classify: compare each resource with the others of its kind | [`classifier`], [`server`] |
 //! | Decide: a pure function from the view of a partition to a change | [`policy`], [`backoff`] |
 
@@ -14,6 +14,7 @@ pub(crate) mod peer;
 pub(crate) mod policy;
 pub(crate) mod saturation;
 pub(crate) mod server;
+pub(crate) mod stalls;
 pub(crate) mod starvation;
 pub(crate) mod tail;
 pub(crate) mod window;

@@ -10,6 +10,7 @@ use rushkv_types::{Duration, Instant, PartitionId, Version};
 use serde::{Deserialize, Serialize};
 
 use super::classifier::{Baseline, Health, HealthRecord, classify_resource};
+use super::stalls::StallHistory;
 use super::tail::LatencyTail;
 use super::window::LatencyWindow;
 use crate::clock::{Clock, RunTime};
@@ -47,7 +48,7 @@ pub(crate) struct Echo {
 pub(crate) struct SelfReport {
     /// The server is stopping, or its disk is stalled, slow, full or failed.
     pub is_unfit: bool,
-    /// The server needs a reconfiguration and reaches no manager.
+    /// The server needs a reconfiguration and reaches no manager, or keeps losing heartbeats.
     pub is_isolated: bool,
     /// The server is overloaded, so it is late now and then without being faulty.
     pub is_saturated: bool,
@@ -88,6 +89,9 @@ pub(crate) struct PeerMonitor {
     pub stall_latency: Duration,
     /// Stalls are too rare for the window's tail, but each would cost the peer its roles.
     stalls: LatencyTail<2, 500>,
+    stall_history: StallHistory,
+    /// This server is saturated or its link to the manager fails, so it may cause the stalls itself.
+    pub has_local_stall_cause: bool,
     /// Until then the answers that a stall has held are still arriving, from other peers too if the stall was local.
     settles_at: RunTime,
     pub late_entry: Option<LateEntry>,
@@ -152,6 +156,11 @@ impl PeerMonitor {
             }
             if latency > self.window.get_floor() + self.timeout * 3 / 4 {
                 self.settles_at = clock.run_time + self.timeout / 2;
+            }
+            if latency > self.window.get_floor() + self.stall_latency * 3 / 2
+                && !(self.report.is_saturated || self.has_local_stall_cause)
+            {
+                self.stall_history.record_stall(clock.run_time);
             }
             if echo.time < self.recovered_at {
                 self.window.record_floor_sample(latency, clock.run_time);
@@ -318,14 +327,20 @@ impl PeerMonitor {
         now: RunTime,
     ) -> Option<Duration> {
         self.late_entry.take_if(|entry| now - entry.observed_at > timeouts.takeover_delay);
-        let is_impaired = self.report.is_unfit || self.is_reset || self.late_entry.is_some();
+        let has_chronic_stalls = self.stall_history.detect_chronic_stalls(now);
+        let is_impaired =
+            self.report.is_unfit || self.is_reset || self.late_entry.is_some() || has_chronic_stalls;
         let mut observed = classify_resource(&self.window, baseline, now);
         // Only an answer ends a failure. A timeout that has grown meanwhile would interrupt the failover.
         if self.overdue_since.is_some() && self.overdue_since == self.window.pending_since {
             observed = Health::Unreachable;
         }
         self.overdue_since = self.window.pending_since.filter(|_| observed == Health::Unreachable);
-        let observed = observed.max(if is_impaired { Health::Slow } else { Health::Healthy });
+        if is_impaired {
+            observed = observed.max(Health::Slow);
+        } else if self.report.is_isolated && !self.has_local_stall_cause {
+            observed = observed.max(Health::Flapping);
+        }
         self.record.record_health(observed, timeouts.takeover_delay, now)
     }
 }

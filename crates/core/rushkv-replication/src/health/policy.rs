@@ -159,14 +159,13 @@ fn choose_role_swap(view: &PrimaryView<'_>, must_leave: bool) -> Option<Change> 
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct BackupView {
     pub primary_health: Health,
-    /// The primary reports that it is unfit, or that it reaches no manager.
+    /// The primary reports that it is unfit, or that its link to the managers fails.
     pub is_primary_stuck: bool,
-    pub has_other_backup: bool,
     /// The number of backups that should propose themselves before this one.
     pub succession_index: u32,
     /// The timeout of the primary.
     pub timeout: Duration,
-    /// No manager has answered for a while, which also explains why the primary reaches none.
+    /// The link of this server to the managers fails too, so the cause is probably theirs.
     pub is_manager_lost: bool,
     /// This server is fit, is not receiving a snapshot from the primary, and has not just tried as a log replica.
     pub can_relieve_primary: bool,
@@ -181,8 +180,8 @@ pub(crate) fn choose_failover_delay(view: BackupView, timeouts: &Timeouts) -> Op
     if view.primary_health == Health::Unreachable {
         return Some(delay);
     }
-    // A primary that answers gets time to hand over, which discards no write. A slow link is as slow in either direction.
-    let is_impaired = view.is_primary_stuck || (view.primary_health == Health::Slow && view.has_other_backup);
+    // A primary that answers gets time to hand over, which discards no write.
+    let is_impaired = view.is_primary_stuck || view.primary_health == Health::Slow;
     (is_impaired && !view.is_manager_lost && view.can_relieve_primary)
         .then_some(delay + timeouts.takeover_delay)
 }
@@ -288,8 +287,8 @@ mod tests {
             (unreachable, Some(0)),
             (BackupView { succession_index: 1, ..unreachable }, Some(48)),
             (BackupView { is_poor_successor: true, ..unreachable }, Some(500)),
-            (slow, None),
-            (BackupView { has_other_backup: true, ..slow }, Some(1_000)),
+            (slow, Some(1_000)),
+            (BackupView { can_relieve_primary: false, ..slow }, None),
             (BackupView { is_primary_stuck: true, ..base }, Some(1_000)),
             (BackupView { is_primary_stuck: true, is_manager_lost: true, ..base }, None),
         ];

@@ -7,6 +7,7 @@ use super::saturation::SaturationDetector;
 use super::starvation::StarvationMeter;
 use crate::clock::RunTime;
 use rushkv_types::Duration;
+use rushkv_types::starvation::CpuUsage;
 use rushkv_types::storage::StorageError;
 
 #[derive(Default)]
@@ -24,6 +25,8 @@ pub(crate) struct ServerHealth {
     pub starvation: StarvationMeter,
     /// The latest answer of a manager has told this server to leave while it lacks CPU time.
     pub is_excluded: bool,
+    /// The entries that the followers have appended since the previous report.
+    pub backup_write_count: u64,
 
     /// The timeout of a peer that has shown no latency of its own.
     pub common_timeout: Duration,
@@ -45,4 +48,20 @@ pub(crate) struct ServerHealth {
     pub has_watched_peer: bool,
     /// A primary has found a late member or disk since the last classification.
     pub has_new_lag: bool,
+}
+
+impl ServerHealth {
+    /// Returns the usage in the `interval` since the previous report, and resets its counters.
+    pub fn take_cpu_usage(&mut self, interval: Duration, now: RunTime) -> CpuUsage {
+        let compute_share = |amount: u128, scale: u128| amount * scale / interval.as_micros().max(1);
+        let take_percent =
+            |duration: &mut Duration| compute_share(std::mem::take(duration).as_micros(), 100).min(100) as u8;
+        let backup_write_rate = compute_share(std::mem::take(&mut self.backup_write_count).into(), 1_000_000);
+        let demand_percent = take_percent(&mut self.starvation.unreported_demand);
+        CpuUsage {
+            wait_percent: take_percent(&mut self.starvation.unreported_wait),
+            busy_percent: if self.saturation.is_saturated(now) { demand_percent } else { 0 },
+            backup_write_rate: u32::try_from(backup_write_rate).unwrap_or(u32::MAX),
+        }
+    }
 }

@@ -1,14 +1,12 @@
 //! Measures the time for which the event loop has work but no core.
 //!
-//! That is the time in turns and past deadlines, minus the CPU time of the thread. Unlike a backlog, it does not grow with
-//! the load, so it would not follow a hot partition to its next primary. See `journal/slow-servers.md`.
+//! That is the time in turns and past deadlines, minus the CPU time of the thread. The managers set the tolerated share
+//! from the waits of all servers. See `journal/slow-servers.md`.
 
-use rushkv_types::starvation::CpuDeficit;
+use rushkv_types::starvation::{CpuDeficit, WaitTolerance};
 use rushkv_types::{Duration, Instant};
 
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(50);
-/// The share of the time for which the loop may wait for a core.
-const TOLERATED_PERCENT: u32 = 20;
 /// A sleeping loop may wake this late.
 const WAKE_TOLERANCE: Duration = Duration::from_millis(2);
 /// A longer pause is an outage, which failure detection handles.
@@ -24,6 +22,10 @@ pub(crate) struct StarvationMeter {
     /// The time for which the loop has needed a core since that sample.
     demand: Duration,
     deficit: CpuDeficit,
+    pub tolerance: WaitTolerance,
+    /// The demand and the wait since the previous report.
+    pub unreported_demand: Duration,
+    pub unreported_wait: Duration,
 }
 
 impl StarvationMeter {
@@ -46,7 +48,10 @@ impl StarvationMeter {
             (now - std::mem::replace(&mut self.sampled_at, now), std::mem::take(&mut self.demand));
         let Some(previous_cpu_time) = self.cpu_time.replace(cpu_time) else { return false };
         let wait = demand.saturating_sub(cpu_time.saturating_sub(previous_cpu_time));
-        let deficit = CpuDeficit((self.deficit.0 + wait).saturating_sub(elapsed * TOLERATED_PERCENT / 100));
+        self.unreported_demand += demand;
+        self.unreported_wait += wait;
+        let tolerated_wait = elapsed * u32::from(self.tolerance.0) / 100;
+        let deficit = CpuDeficit((self.deficit.0 + wait).saturating_sub(tolerated_wait));
         let previous = std::mem::replace(&mut self.deficit, deficit.min(CpuDeficit::MAX));
         [CpuDeficit::STARVED, CpuDeficit::LASTING]
             .iter()
@@ -83,10 +88,11 @@ mod tests {
 
     #[test]
     fn lost_core_causes_a_deficit_and_load_or_one_freeze_does_not() {
-        assert_eq!(measure_deficit_ms(0, 96, 24, 500), 260);
-        assert_eq!(measure_deficit_ms(50, 46, 46, 1_000), 280);
+        assert_eq!(measure_deficit_ms(0, 96, 24, 500), 210);
+        assert_eq!(measure_deficit_ms(50, 46, 46, 1_000), 180);
         assert_eq!(measure_deficit_ms(50, 46, 46, 9_000), 1_000);
         assert_eq!(measure_deficit_ms(0, 96, 96, 9_000), 0);
+        assert_eq!(measure_deficit_ms(27, 69, 69, 9_000), 0);
         assert_eq!(measure_deficit_ms(2, 0, 0, 9_000), 0);
         assert_eq!(measure_deficit_ms(3_000, 0, 0, 1_000), 0);
     }

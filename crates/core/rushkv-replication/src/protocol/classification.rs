@@ -45,11 +45,16 @@ impl Context {
             && self.health.needed_manager_at.is_some_and(|time| now - time <= delay)
     }
 
+    /// Returns whether the link to the managers keeps failing. The dense frames of a busy pair hide a lossy link from both servers.
+    pub fn is_losing_heartbeats(&self) -> bool {
+        self.health.manager.is_relapsing(self.settings.timeouts.takeover_delay, self.get_run_time())
+    }
+
     pub fn build_self_report(&self) -> SelfReport {
         let (now, disk) = (self.get_run_time(), &self.health.disk.window);
         SelfReport {
             is_unfit: self.health.unfit_since.is_some(),
-            is_isolated: self.is_isolated(),
+            is_isolated: self.is_isolated() || self.is_losing_heartbeats(),
             is_saturated: self.health.saturation.is_saturated(now),
             write_limit: self.checkpoint.compute_write_limit(&self.settings),
             is_disk_full: self.checkpoint.is_disk_full(),
@@ -229,6 +234,9 @@ impl Context {
         let (now, timeouts) = (self.get_run_time(), self.settings.timeouts);
         let (mut has_changes, mut watched_count, mut late_count) = (false, 0, 0);
         (self.health.has_backlogged_peer, self.health.has_full_peer) = (false, false);
+        let has_local_stall_cause = self.health.saturation.is_saturated(now)
+            || !self.is_manager_responsive()
+            || self.is_losing_heartbeats();
         for position in 0..self.peers.linked.len() {
             let index = self.peers.linked[position];
             let monitor = &self.peers[index].monitor;
@@ -241,7 +249,8 @@ impl Context {
             };
             let peer = &mut self.peers[index];
             let (monitor, previous) = (&mut peer.monitor, peer.health);
-            monitor.stall_latency = self.health.common_timeout;
+            (monitor.stall_latency, monitor.has_local_stall_cause) =
+                (self.health.common_timeout, has_local_stall_cause);
             (monitor.timeout, monitor.outage_latency) =
                 (timeout, (timeout * 4).max(timeouts.max_failure_timeout));
             let failure_duration =

@@ -216,6 +216,10 @@ impl Follower {
         }
         if is_retry {
             copy.retried_indexes.insert(copy.next_index);
+            // The backoff of an earlier congestion would otherwise last for the whole copy over a lossy link.
+            if !copy.early_chunks.is_empty() {
+                copy.retry_interval = (copy.retry_interval / 2).max(MIN_RETRY_INTERVAL);
+            }
         }
         let previous_indexes = (copy.confirmed_index, copy.limit_index);
         if !is_full {

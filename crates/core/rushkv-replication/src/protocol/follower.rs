@@ -101,6 +101,7 @@ impl Follower {
             }
             self.record_match(state, context, previous.version, commit_version);
             state.append_entry(context, epoch, payload);
+            context.health.backup_write_count += 1;
         }
         self.record_match(state, context, entry.version, commit_version);
         if is_duplicate && entry.version <= state.durable_version {
@@ -200,10 +201,10 @@ impl Follower {
         let describe_view = |succession_index| BackupView {
             primary_health: peer.health,
             is_primary_stuck: peer.monitor.report.is_unfit || peer.monitor.report.is_isolated,
-            has_other_backup: iter_other_backups(state, context).next().is_some(),
             succession_index,
             timeout: peer.monitor.timeout,
-            is_manager_lost: health.manager.get_failure_duration(now) > Some(timeouts.takeover_delay / 2),
+            is_manager_lost: health.manager.get_failure_duration(now) > Some(timeouts.takeover_delay / 2)
+                || context.is_losing_heartbeats(),
             can_relieve_primary: health.unfit_since.is_none()
                 && !has_handed_back(state, now)
                 && self.copy.as_ref().is_none_or(|copy| now - copy.received_at > timeouts.takeover_delay),

@@ -15,7 +15,7 @@ use rushkv_types::control::{
 use rushkv_types::driver::{FrameLane, Host};
 use rushkv_types::frame::{FrameError, FrameKind, encode_frame};
 use rushkv_types::server_details::ServerDetails;
-use rushkv_types::starvation::Exclusion;
+use rushkv_types::starvation::{CpuUsage, Exclusion};
 use rushkv_types::survey::LOST_HISTORY_INCREMENT;
 use rushkv_types::{Address, ClusterId, Epoch, MapDelta, PartitionId, StoreId, StoreState, Version};
 
@@ -129,6 +129,7 @@ impl Replicator {
         };
         link_check_id.inspect(|&id| self.start_link_check(id));
         self.context.health.is_excluded = matches!(extensions.get(), Ok(Some(Exclusion)));
+        self.context.health.starvation.tolerance = extensions.get().ok().flatten().unwrap_or_default();
         self.context.manager.learn_addresses(group.addresses, &self.context.settings);
         self.context.manager.needs_broadcast = group.needs_broadcast;
         for store in suspects {
@@ -272,6 +273,7 @@ impl Replicator {
         let positions_revision = if collected.is_some() { self.context.map.revision } else { 0 };
         let (positions, unsynced_partitions) = collected.unwrap_or_default();
         let (report, details) = has_report.then(|| self.build_report()).unzip();
+        let (details, usage) = details.unzip();
         let details = details.unwrap_or_default();
         let has_clock_disagreement = self.context.clock.wall.get_doubt() == Doubt::Persistent;
         let mut heartbeat = Heartbeat {
@@ -294,6 +296,7 @@ impl Replicator {
         if details != ServerDetails::default() {
             heartbeat.extensions.set(&details);
         }
+        usage.inspect(|usage| heartbeat.extensions.set(usage));
         self.report_kept_replicas(&mut heartbeat);
         self.context.health.starvation.get_deficit().inspect(|deficit| heartbeat.extensions.set(deficit));
         self.send_to_manager(host, ManagerRequest::Heartbeat(heartbeat), false);
@@ -334,8 +337,8 @@ impl Replicator {
         );
     }
 
-    /// Returns the report, and the rate of reads as a backup.
-    fn build_report(&mut self) -> (StoreReport, ServerDetails) {
+    /// Returns the report, and the extensions that accompany it.
+    fn build_report(&mut self) -> (StoreReport, (ServerDetails, CpuUsage)) {
         let context = &mut self.context;
         let interval = context.manager.record_report(&context.clock);
         let mut primaries = Vec::new();
@@ -371,7 +374,8 @@ impl Replicator {
             is_saturated: context.health.saturation.is_saturated(context.get_run_time()),
             disk_space: context.checkpoint.disk_space,
         };
-        (report, self.collect_details(interval))
+        let usage = context.health.take_cpu_usage(interval, context.clock.run_time);
+        (report, (self.collect_details(interval), usage))
     }
 
     /// Lists the learners that do not answer. It also keeps them probed, since an idle learner would never appear here.

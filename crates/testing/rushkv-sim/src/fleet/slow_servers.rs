@@ -50,7 +50,7 @@ impl Fleet<'_> {
         self.get_configuration(self.watched_partitions[1]).primary.store
     }
 
-    fn count_primaries(&self, store: StoreId) -> usize {
+    pub(super) fn count_primaries(&self, store: StoreId) -> usize {
         let configurations = self.simulation.cluster.map.partitions.iter();
         configurations.filter(|configuration| configuration.primary.store == store).count()
     }
@@ -66,8 +66,10 @@ impl Fleet<'_> {
     }
 
     fn require_warning(&mut self, store: StoreId) -> ScriptResult {
-        let text =
-            format!("{} is slower", self.simulation.world.machines[self.find_machine(store)].client_address);
+        let text = format!(
+            "{} has recently lacked CPU time",
+            self.simulation.world.machines[self.find_machine(store)].client_address
+        );
         let warning_count =
             self.fetch_status()?.warnings.iter().filter(|warning| warning.contains(&text)).count();
         self.require_at_least("warning_count", warning_count as f64, 1.0);

@@ -77,6 +77,8 @@ impl Fleet<'_> {
         let earlier_time = self.simulation.world.machines[machine].busy_time;
         self.run_for(5 * SECOND)?;
         let busy_time = self.simulation.world.machines[machine].busy_time - earlier_time;
+        let hot_primary = self.get_configuration(partition).primary.store;
+        self.require_at_most("hot_server_primary_count", self.count_primaries(hot_primary) as f64, 1.0);
         self.traffic = normal_traffic;
         self.apply_traffic();
         let (others, counters) = (self.close_window(window)?, self.take_counters());

@@ -61,9 +61,6 @@ pub struct SimArguments {
     /// Starts no further seed after this many have failed.
     #[arg(long, value_name = "COUNT", default_value_t = 10)]
     max_failures: usize,
-    /// A seed that shows a known outage. It fails unless it violates availability, and nothing else.
-    #[arg(long, value_name = "SEED")]
-    expect_outage: Vec<u64>,
     /// The number of worker processes. The default is the number of cores.
     #[arg(long, value_name = "COUNT")]
     jobs: Option<std::num::NonZeroUsize>,
@@ -145,20 +142,6 @@ fn run_seeds(
     run_plans(arguments.get_worker_count(), plans, |index, plan, mut report| {
         if arguments.check_determinism && report.violation.is_none() {
             report.violation = check_determinism(&plan, &report);
-        }
-        if arguments.expect_outage.contains(&plan.seed) {
-            report.violation = match report.violation {
-                Some(violation) if violation.kind == ViolationKind::Availability => {
-                    eprintln!("\rseed {} failed as expected: {violation}", plan.seed);
-                    None
-                }
-                Some(violation) => Some(violation),
-                None => Some(Violation::new(
-                    ViolationKind::Availability,
-                    None,
-                    "the expected outage did not occur".to_owned(),
-                )),
-            };
         }
         if let Some(violation) = report.violation.as_ref().filter(|_| arguments.seeds > 1) {
             eprintln!("\rseed {} failed: {:?}", plan.seed, violation.kind);

@@ -30,37 +30,29 @@ fn lease_grows_with_round_trips_that_exceed_it() {
     });
 }
 
-/// Makes the link of the primary lossy, and returns that server 3 s after it has been replaced. Returns `None` for the known issue
-/// that it evicts a backup and then keeps its role.
-fn replace_lossy_primary(script: &mut Script) -> Option<Endpoint> {
+/// Makes the link of the primary lossy, and returns that server 3 s after it has been replaced.
+fn replace_lossy_primary(script: &mut Script) -> Endpoint {
     let (primary, machines) = (script.get_primary(), list_machines(script));
     script.impair_link(&[primary], &machines, LinkEffect::LosePercent(60), 12_000);
     script.impair_link(&machines, &[primary], LinkEffect::LosePercent(60), 12_000);
     script.set_load_enabled(true);
-    let end_time = script.simulation.world.now + 9_999 * MILLISECOND;
-    let has_kept_role =
-        |script: &Script| script.simulation.world.now >= end_time && script.list_members().len() == 2;
-    script.wait_until(|script| script.get_primary() != primary || has_kept_role(script));
-    let is_replaced = script.get_primary() != primary;
+    script.wait_until(|script| script.get_primary() != primary);
     script.run_for(3_000);
-    is_replaced.then_some(primary)
+    primary
 }
 
 #[test]
 fn primary_on_a_lossy_link_leaves_its_configuration_until_the_link_recovers() {
     run_adjusted_script(use_lease, |script| {
-        let primary = replace_lossy_primary(script).expect("the primary has kept its role");
+        let primary = replace_lossy_primary(script);
         script.assert_throughout(2_000, |script| script.get_primary() != primary && script.is_serving());
     });
 }
 
 #[test]
 fn former_primary_on_a_lossy_link_delays_no_read_without_a_lease() {
-    let skipped_count = std::cell::Cell::new(0);
     run_script(|script| {
-        let Some(primary) = replace_lossy_primary(script) else {
-            return skipped_count.update(|count| count + 1);
-        };
+        let primary = replace_lossy_primary(script);
         let session = script.open_session(script.get_primary());
         for _ in 0..400 {
             // The manager confirms the read if the lossy server is a member, which `is_serving` does not show.
@@ -71,17 +63,32 @@ fn former_primary_on_a_lossy_link_delays_no_read_without_a_lease() {
             script.assert_throughout(5, |script| script.get_primary() != primary);
         }
     });
-    assert!(skipped_count.get() <= 1, "the primary kept its role with {} seeds", skipped_count.get());
 }
 
 #[test]
-#[should_panic(expected = "the condition became false")]
-fn known_issue_server_on_a_lossy_link_is_readmitted() {
-    // About one seed in three shows it.
+fn server_on_a_lossy_link_is_not_readmitted() {
     for seed in 1..=40 {
         let mut script = Script::start_cluster(seed, |_| {});
-        let Some(primary) = replace_lossy_primary(&mut script) else { continue };
+        let primary = replace_lossy_primary(&mut script);
         script.assert_throughout(2_000, |script| !script.list_members().contains(&primary));
+    }
+}
+
+#[test]
+fn server_whose_network_pauses_repeatedly_loses_its_roles_until_that_ends() {
+    for member_index in 0..2 {
+        run_script(|script| {
+            let (server, machines) = (script.get_members()[member_index], list_machines(script));
+            script.set_load_enabled(true);
+            for period_index in 0..80 {
+                script.impair_link(&[server], &machines, LinkEffect::Hold, 60);
+                script.run_for(100);
+                assert!(
+                    period_index < 50 || !script.list_members().contains(&server),
+                    "period {period_index}"
+                );
+            }
+        });
     }
 }
 
