@@ -63,5 +63,13 @@ stored form and the clock checks add more than the withdrawal protocol and the d
 digests and checkpoints now lie below `protocol/`, and all methods of `Replicator` above it. `scripts/check_imports.py` checks files and directories.
 Methods of `Primary` in different files still call each other, which needs no import.
 
-**Open.** In seed 300076807, a primary with 43% loss evicts its last full backup in favor of a log replica, whose bound of 4 kB it fills. The copy in chunks of 106 bytes does not finish
-in time, and the log replica leaves the role to a primary that sends it a snapshot. A rule that never evicts the last full backup for a log replica is untried.
+**Slow and lossy primaries with one backup.** All figures are simulated.
+
+| Case | Cause | Rule | Before, after |
+|---|---|---|---|
+| `only_copy_on_a_slow_link` | A backup replaced a slow primary only if there was another backup, since a slow link is slow in both directions. But the rank already compares the link with the manager's and with other servers | The exception is gone | 3 of 100 latency seeds, 0 |
+| `only_copy_on_a_lossy_link` | We expected the same cause. The only backup was a full log replica, and reordering before the outage had probably raised the copy's retry interval, which never fell again | A retry for a gap halves it | That seed fails, passes |
+| 60% loss on the primary | The timeout grows to 120 ms, and retransmissions every 10 ms hide the loss from the first backup | A peer that stalls in six of eight periods is slow | With it, 2 of 140 still kept the role for 11 s, and 68 were readmitted |
+| The same | Only the sparse heartbeats show the loss | A server says that it keeps losing them. A peer whose own heartbeats arrive replaces it as the primary, and does not admit it | At most 1.8 s, and no readmission in 140 |
+
+The rule for stalls stays, because TCP turns loss into stalls, and because it covers a network that pauses. Counting rejected entries as stalls was not built: 2% loss everywhere would make every primary slow.

@@ -18,4 +18,4 @@ In latency seed 970067380, the backup proposes its failover while the managers e
 It then classifies the primary as slow or flapping, and never again as unreachable. For an only backup, `choose_failover_delay` accepts neither as a reason.
 The primary's learners alternate between flapping and unreachable, and none is admitted. Why the backup's timeout does not expire again is not known.
 
-**Test:** `known_issue_lossy_primary_with_one_backup_keeps_its_role`.
+**Test:** the plan `lossy_primary_with_one_backup`. It was [fixed](../failure-detection.md) later.
