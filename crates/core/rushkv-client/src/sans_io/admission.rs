@@ -107,7 +107,7 @@ impl<Token> ClientCore<Token> {
     pub(super) fn may_start_shedding(&self, server: ServerIndex, now: Instant) -> bool {
         let link = &self.links[server as usize];
         let next_call = link.queue.peek().and_then(|&Reverse((_, tag))| self.calls.find_call(tag));
-        (link.demand.is_surge && link.get_backlog_count() >= MIN_SURGE_CALL_COUNT)
+        (link.demand.is_surge() && link.get_backlog_count() >= MIN_SURGE_CALL_COUNT)
             || next_call
                 .is_some_and(|index| self.get_call_age(index, now) >= self.settings.call_timeout / 3 * 2)
     }

@@ -35,16 +35,22 @@ pub(super) struct ServerDemand {
     /// The calls of the current sample.
     pub call_count: u64,
     sample_started_at: Instant,
-    /// The result of the last sample.
-    pub is_surge: bool,
+    /// Whether each of the last two samples was above the usual rate.
+    are_samples_high: [bool; 2],
 }
 
 impl ServerDemand {
+    /// Returns whether the demand is above the usual one. A single sample would be so by chance about once in 3,000.
+    pub fn is_surge(&self) -> bool {
+        self.are_samples_high == [true; 2]
+    }
+
     fn finish_due_sample(&mut self, now: Instant) {
         let duration = now - self.sample_started_at;
         let expected_count = self.usual_rate.saturating_mul(duration.as_millis() as u64) / RATE_UNIT_MS;
         if duration >= MIN_SAMPLE_DURATION && expected_count.max(self.call_count) >= MIN_SAMPLE_CALL_COUNT {
-            self.is_surge = self.call_count * 100 >= expected_count * SURGE_PERCENT;
+            let is_high = self.call_count * 100 >= expected_count * SURGE_PERCENT;
+            self.are_samples_high = [self.are_samples_high[1], is_high];
             (self.call_count, self.sample_started_at) = (0, now);
         }
     }

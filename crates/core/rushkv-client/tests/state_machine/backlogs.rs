@@ -2,7 +2,7 @@
 
 use rushkv_client::{CallError, Cause};
 use rushkv_resp::native::DeclineReason;
-use rushkv_types::Duration;
+use rushkv_types::{Duration, Random};
 
 use crate::cluster::{Cluster, PARTITION_COUNT};
 
@@ -36,6 +36,19 @@ fn backlog_of_a_new_primary_without_spare_capacity_is_served() {
     cluster.move_primary(3, 1);
     send_writes(&mut cluster, &[1, 2, 3], 8_000);
     assert_eq!(collect_errors(cluster).len(), 0);
+}
+
+#[test]
+fn random_arrivals_for_a_single_slowed_partition_are_served() {
+    for seed in 0..8 {
+        let (mut cluster, mut random) = (Cluster::start_connected(), Random::new(seed));
+        for time_ms in 0..22_000 {
+            (cluster.servers[1].is_slow, cluster.servers[1].reports_load) = (time_ms >= 10_000, true);
+            let call_count = (0..20).filter(|_| random.draw_chance(1, 10)).count();
+            send_writes(&mut cluster, &vec![1; call_count], 1);
+        }
+        assert_eq!(collect_errors(cluster).len(), 0, "seed {seed}");
+    }
 }
 
 #[test]
