@@ -1,6 +1,6 @@
-"""Writes 1.5 GB to the partition of the key of large-partition.json.
+"""Writes one machine's share of 1.5 GB to the partition of the key of large-partition.json.
 
-Usage: PYTHONPATH=benchmarks fill_partition.py ADDRESS PASSWORD_FILE
+Usage: PYTHONPATH=benchmarks fill_partition.py ADDRESS PASSWORD_FILE MACHINE_INDEX MACHINE_COUNT
 """
 
 import os
@@ -12,10 +12,10 @@ from raw_client import Connection
 VALUE_BYTES, BATCH_SIZE, BATCH_COUNT = 100_000, 20, 750
 
 
-def fill_partition(address: str, password: str) -> None:
+def fill_partition(address: str, password: str, machine_index: int, machine_count: int) -> None:
     """Sends each batch to the primary, starting at `address`, until all of its writes succeed."""
     connection = Connection(address)
-    for batch_index in range(BATCH_COUNT):
+    for batch_index in range(machine_index, BATCH_COUNT, machine_count):
         keys = (f"{{rkv.bench:large:0}}:{batch_index}:{index}" for index in range(BATCH_SIZE))
         commands = [("AUTH", password), *(("SET", key, os.urandom(VALUE_BYTES)) for key in keys)]
         while errors := [line for line in connection.send_commands(commands).splitlines() if line != b"+OK"]:
@@ -27,4 +27,4 @@ def fill_partition(address: str, password: str) -> None:
 
 
 if __name__ == "__main__":
-    fill_partition(sys.argv[1], Path(sys.argv[2]).read_text().strip())
+    fill_partition(sys.argv[1], Path(sys.argv[2]).read_text().strip(), int(sys.argv[3]), int(sys.argv[4]))
