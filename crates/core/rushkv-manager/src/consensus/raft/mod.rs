@@ -14,6 +14,7 @@
 //! The caller makes [`RaftLog::take_record`] durable before it sends the messages of a follower or candidate. Only a vote
 //! request may precede that, because the winner sends nothing else until its term is durable.
 
+mod backoff;
 mod log;
 mod messages;
 mod replication;
@@ -25,13 +26,14 @@ use std::collections::BTreeSet;
 use rushkv_types::{Duration, Instant, Random};
 
 use crate::state::{ManagerId, is_voter, iter_voters};
+use backoff::LeaderBackoff;
 pub use log::{Entry, HardState, Image, LogPoint, RaftLog, Record};
 pub use messages::{Content, Message};
 use replication::Leadership;
 
 /// The number of ticks in the election timeout.
 pub const ELECTION_TICKS: u32 = 10;
-/// No follower waits longer for its leader, and no candidate keeps a vote for longer.
+/// No candidate keeps a vote for longer. No follower waits longer for its leader, unless leaders keep changing.
 pub const MAX_ELECTION_TICKS: u32 = 17;
 
 enum Role {
@@ -51,13 +53,22 @@ pub struct Raft {
     role: Role,
     /// When a manager that does not lead starts an election. Absent before the first turn.
     election_deadline: Option<Instant>,
+    backoff: LeaderBackoff,
 }
 
 impl Raft {
     /// Starts as a follower without a leader.
     pub fn new(image: Image, tick: Duration, random: Random) -> Self {
         let role = Role::Follower { leader: None };
-        Self { log: RaftLog::new(image), outbox: Vec::new(), tick, random, role, election_deadline: None }
+        Self {
+            log: RaftLog::new(image),
+            outbox: Vec::new(),
+            tick,
+            random,
+            role,
+            election_deadline: None,
+            backoff: LeaderBackoff::default(),
+        }
     }
 
     /// Returns the current term.
@@ -245,8 +256,14 @@ impl Raft {
         let voters = iter_voters(self.log.get_members());
         let rank = voters.filter(|id| closer_distances.contains(&get_distance(*id))).count() as u32;
         self.role = Role::Follower { leader: Some((leader, now)) };
-        self.election_deadline =
-            Some(now + self.tick * MAX_ELECTION_TICKS.min(ELECTION_TICKS + 1 + 2 * rank));
+        self.backoff.record_leader(self.get_term(), now);
+        let extra_ticks = (MAX_ELECTION_TICKS - ELECTION_TICKS).min(1 + 2 * rank);
+        self.election_deadline = Some(now + self.get_leader_timeout(now) + self.tick * extra_ticks);
+    }
+
+    /// Returns the silence after which a follower no longer expects its leader to work.
+    fn get_leader_timeout(&self, now: Instant) -> Duration {
+        self.backoff.scale_timeout(self.tick * ELECTION_TICKS, now)
     }
 
     fn reset_election_deadline(&mut self, now: Instant) {
@@ -257,7 +274,7 @@ impl Raft {
 
     fn has_working_leader(&self, now: Instant) -> bool {
         match self.role {
-            Role::Follower { leader: Some((_, heard_at)) } => now - heard_at < self.tick * ELECTION_TICKS,
+            Role::Follower { leader: Some((_, heard_at)) } => now - heard_at < self.get_leader_timeout(now),
             _ => self.is_leader(),
         }
     }

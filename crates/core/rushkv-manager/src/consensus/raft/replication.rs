@@ -172,6 +172,7 @@ impl Raft {
             transfer: None,
             last_check: 0,
         });
+        self.backoff.record_leader(self.get_term(), now);
         self.append_command(None);
         self.send_new_entries(now);
     }
@@ -186,7 +187,8 @@ impl Raft {
         let get_heard_at = |id| {
             leadership.followers.get(&id).map_or(now, |progress| progress.heard_at.max(progress.announced_at))
         };
-        if now - compute_quorum_value(&self.log, get_heard_at) >= self.tick * QUORUM_TIMEOUT_TICKS {
+        let timeout = self.backoff.scale_timeout(self.tick * QUORUM_TIMEOUT_TICKS, now);
+        if now - compute_quorum_value(&self.log, get_heard_at) >= timeout {
             return self.step_down(self.get_term(), now);
         }
         for id in leadership.followers.keys().copied().collect::<Vec<_>>() {

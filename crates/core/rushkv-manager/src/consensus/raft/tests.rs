@@ -102,6 +102,23 @@ fn promotion_needs_a_majority_of_the_new_voters() {
 }
 
 #[test]
+fn leaders_that_all_stall_rarely_change_and_a_dead_one_is_later_replaced_at_the_usual_speed() {
+    let mut group = Group::create(5);
+    for _ in 0..100 {
+        let leader = group.find_leader();
+        group.run_rounds(20, |sender, receiver| ![Some(sender), Some(receiver)].contains(&leader));
+        group.run_rounds(10, |_, _| true);
+    }
+    group.run_rounds(1500, |_, _| true);
+    let leader = group.find_leader().unwrap();
+    assert!(group.nodes[&leader].get_term() < 25, "term {}", group.nodes[&leader].get_term());
+
+    group.nodes.remove(&leader);
+    group.run_rounds(18, |_, _| true);
+    assert!(group.find_leader().is_some());
+}
+
+#[test]
 fn manager_that_returns_from_a_split_does_not_depose_the_leader() {
     let mut group = Group::create(3);
     let term = group.nodes[&1].get_term();
