@@ -118,7 +118,7 @@ def print_typical_ratios(rushkv: Path, directories: list[Path]) -> None:
         for directory in directories
         for path in directory.glob("quiet.json.gz")
     ]
-    for kind, floor_name in (("reads", "round_trip"), ("writes", "write_floor")):
+    for kind, floor_name in (("reads", "replicated_read"), ("writes", "replicated_write")):
         pairs = [(report[kind]["p99_ms"], floor[floor_name]["p99_ms"]) for report, floor in results]
         latency_ms = statistics.median(latency for latency, _ in pairs)
         ratio = statistics.median(latency / floor for latency, floor in pairs)

@@ -1,25 +1,18 @@
-//! The latency floor: a read needs one round trip, and a write two round trips and one fsync.
+//! The latency floor: the round trips and syncs of a request, without any storage code.
 //!
-//! Each sample performs those steps in sequence without any storage code, so the percentiles of the write
-//! floor are those of real sums, not sums of percentiles.
+//! Each sample performs all steps of a request, so the percentiles are those of real sums, not sums of percentiles.
 
-use std::io::{self, Read, Write};
-use std::net::{SocketAddr, TcpListener, TcpStream};
+use std::net::TcpListener;
 use std::num::NonZeroU32;
-use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use anyhow::Context;
 use rushkv_check::report::LatencyHistogram;
 
+use super::echo::{REPLICATE, SYNC, SyncFile, accept_connections, exchange_message, open_stream};
 use super::parse_seconds;
-
-const MESSAGE_BYTES: usize = 256;
-const BLOCK_BYTES: usize = 4096;
-const BLOCK_COUNT: usize = 1024;
-const ECHO_TIMEOUT: Duration = Duration::from_secs(15);
 
 /// The arguments of `rushkv bench floor`.
 #[derive(clap::Args)]
@@ -41,96 +34,103 @@ pub struct FloorArguments {
     json: bool,
 }
 
-/// The arguments of `rushkv bench echo`.
-#[derive(clap::Args)]
-pub struct EchoArguments {
-    /// The address to listen on. The service has no access to any data.
-    #[arg(long, value_name = "ADDR")]
-    listen: SocketAddr,
-}
-
-/// Runs `rushkv bench echo`.
-pub fn serve_echo(arguments: &EchoArguments) -> anyhow::Result<()> {
-    let listener = TcpListener::bind(arguments.listen)
-        .with_context(|| format!("cannot listen on {}", arguments.listen))?;
-    Ok(accept_connections(&listener)?)
-}
-
-fn accept_connections(listener: &TcpListener) -> io::Result<()> {
-    loop {
-        let (mut stream, _) = listener.accept()?;
-        thread::Builder::new().spawn(move || -> io::Result<()> {
-            stream.set_nodelay(true)?;
-            let mut message = [0; MESSAGE_BYTES];
-            loop {
-                stream.read_exact(&mut message)?;
-                stream.write_all(&message)?;
-            }
-        })?;
-    }
-}
-
 /// Runs `rushkv bench floor`.
 pub fn measure_floor(arguments: &FloorArguments) -> anyhow::Result<()> {
+    let file = Arc::new(SyncFile::create(&arguments.directory)?);
     let mut addresses = arguments.echo_address.clone();
     if addresses.is_empty() {
-        let listener = TcpListener::bind("127.0.0.1:0")?;
+        let (listener, file) = (TcpListener::bind("127.0.0.1:0")?, file.clone());
         addresses.push(listener.local_addr()?.to_string());
-        thread::spawn(move || accept_connections(&listener));
+        thread::spawn(move || accept_connections(&listener, &file, &[]));
     }
-    let connect_stream =
-        |address: &String| open_stream(address).with_context(|| format!("cannot connect to {address}"));
-    let streams = addresses.iter().map(connect_stream).collect::<Result<Vec<_>, _>>()?;
-    let directory = &arguments.directory;
-    let file = tempfile::tempfile_in(directory)
-        .with_context(|| format!("cannot write in {}", directory.display()))?;
-    // The log also overwrites allocated blocks, which spares each fsync a metadata update.
-    for block_index in 0..BLOCK_COUNT {
-        file.write_all_at(&[1; BLOCK_BYTES], (block_index * BLOCK_BYTES) as u64)?;
-    }
-    file.sync_all()?;
-    let [mut round_trip, mut fsync, mut write] = std::array::from_fn(|_| LatencyHistogram::default());
-    let (end, period) = (Instant::now() + arguments.duration, Duration::from_secs(1) / arguments.rate.get());
-    for sample_index in (0..).take_while(|_| Instant::now() < end) {
-        let start = Instant::now();
-        exchange_message(&streams[sample_index % streams.len()])?;
-        round_trip.record_latency(start.elapsed());
-        exchange_message(&streams[(sample_index + 1) % streams.len()])?;
-        let fsync_start = Instant::now();
-        file.write_all_at(
-            &[sample_index as u8; BLOCK_BYTES],
-            (sample_index % BLOCK_COUNT * BLOCK_BYTES) as u64,
-        )?;
-        file.sync_data()?;
-        fsync.record_latency(fsync_start.elapsed());
-        write.record_latency(start.elapsed());
-        thread::sleep(period.saturating_sub(start.elapsed()));
-    }
-    let sample_count = write.get_sample_count();
-    let histograms = serde_json::json!({ "round_trip": round_trip, "fsync": fsync, "write_floor": write });
-    let [round_trip, fsync, write] =
-        [round_trip, fsync, write].map(|histogram| histogram.compute_percentiles());
+    let (steps, [read, write]) = thread::scope(|scope| {
+        let addresses = &addresses;
+        let threads = [REPLICATE, REPLICATE | SYNC]
+            .map(|flags| scope.spawn(move || measure_requests(arguments, addresses, flags)));
+        (
+            measure_steps(arguments, addresses, &file),
+            threads.map(|thread| thread.join().expect("no sample panics")),
+        )
+    });
+    let [round_trip, fsync, write_floor] = steps?;
+    let sample_count = write_floor.get_sample_count();
+    let results = [
+        ("round_trip", "round trip", round_trip),
+        ("fsync", "4 KiB write and fsync", fsync),
+        ("write_floor", "two round trips + fsync", write_floor),
+        ("replicated_read", "read with the backups", read?),
+        ("replicated_write", "write with the backups", write?),
+    ];
     if arguments.json {
-        let report = serde_json::json!({
-            "sample_count": sample_count, "round_trip": round_trip, "fsync": fsync, "write_floor": write,
-            "histograms": histograms,
-        });
+        let mut report = serde_json::json!({ "sample_count": sample_count, "histograms": {} });
+        for (name, _, histogram) in &results {
+            report[name] = serde_json::to_value(histogram.compute_percentiles())?;
+            report["histograms"][name] = serde_json::to_value(histogram)?;
+        }
         println!("{report}");
     } else {
-        println!("{sample_count} samples\nround trip (read floor):  {round_trip}");
-        println!("4 KiB write and fsync:    {fsync}\ntwo round trips + fsync:  {write}");
+        println!("{sample_count} samples");
+        for (_, label, histogram) in &results {
+            println!("{:26}{}", format!("{label}:"), histogram.compute_percentiles());
+        }
     }
     Ok(())
 }
 
-fn open_stream(address: &str) -> io::Result<TcpStream> {
-    let stream = TcpStream::connect(address)?;
-    stream.set_nodelay(true)?;
-    stream.set_read_timeout(Some(ECHO_TIMEOUT))?;
-    Ok(stream)
+/// Measures one round trip, a local sync, and two round trips with that sync.
+fn measure_steps(
+    arguments: &FloorArguments,
+    addresses: &[String],
+    file: &SyncFile,
+) -> anyhow::Result<[LatencyHistogram; 3]> {
+    let streams = addresses.iter().map(|address| open_stream(address)).collect::<Result<Vec<_>, _>>()?;
+    let [mut round_trip, mut fsync, mut write] = std::array::from_fn(|_| LatencyHistogram::default());
+    let (end, period) = (Instant::now() + arguments.duration, Duration::from_secs(1) / arguments.rate.get());
+    for sample_index in (0..).take_while(|_| Instant::now() < end) {
+        let start = Instant::now();
+        exchange_message(&streams[sample_index % streams.len()], 0)?;
+        round_trip.record_latency(start.elapsed());
+        exchange_message(&streams[(sample_index + 1) % streams.len()], 0)?;
+        let fsync_start = Instant::now();
+        file.sync_block()?;
+        fsync.record_latency(fsync_start.elapsed());
+        write.record_latency(start.elapsed());
+        thread::sleep(period.saturating_sub(start.elapsed()));
+    }
+    Ok([round_trip, fsync, write])
 }
 
-fn exchange_message(mut stream: &TcpStream) -> anyhow::Result<()> {
-    let mut message = [0; MESSAGE_BYTES];
-    stream.write_all(&message).and_then(|()| stream.read_exact(&mut message)).context("a round trip failed")
+/// Measures messages with `flags`. Each address has its own thread, so that a stall of one delays no sample of another.
+fn measure_requests(
+    arguments: &FloorArguments,
+    addresses: &[String],
+    flags: u8,
+) -> anyhow::Result<LatencyHistogram> {
+    let step = Duration::from_secs(1) / arguments.rate.get();
+    let measure_address = |address: &str, index: u32| {
+        let (stream, mut histogram) = (open_stream(address)?, LatencyHistogram::default());
+        // The first message also opens the connections to the backups.
+        exchange_message(&stream, flags)?;
+        let end = Instant::now() + arguments.duration;
+        thread::sleep(step * index);
+        while Instant::now() < end {
+            let start = Instant::now();
+            exchange_message(&stream, flags)?;
+            histogram.record_latency(start.elapsed());
+            thread::sleep((step * addresses.len() as u32).saturating_sub(start.elapsed()));
+        }
+        anyhow::Ok(histogram)
+    };
+    thread::scope(|scope| {
+        let measure_address = &measure_address;
+        let threads: Vec<_> = addresses
+            .iter()
+            .zip(0..)
+            .map(|(address, index)| scope.spawn(move || measure_address(address, index)))
+            .collect();
+        threads.into_iter().try_fold(LatencyHistogram::default(), |mut total, thread| {
+            total.merge_histogram(&thread.join().expect("no sample panics")?);
+            Ok(total)
+        })
+    })
 }

@@ -8,6 +8,7 @@
 #[macro_use]
 extern crate rushkv_cli_support;
 
+mod echo;
 mod floor;
 mod load_client;
 mod progress;
@@ -121,7 +122,7 @@ enum Tool {
     /// Measures bare round trips and fsyncs: the least latency that this hardware allows.
     Floor(floor::FloorArguments),
     /// Answers the round trips of `bench floor` until it is stopped.
-    Echo(floor::EchoArguments),
+    Echo(echo::EchoArguments),
 }
 
 fn parse_seconds(text: &str) -> anyhow::Result<Duration> {
@@ -159,7 +160,7 @@ pub fn run_bench(arguments: BenchArguments) -> anyhow::Result<()> {
     let path = match (&arguments.tool, &arguments.workload) {
         (Some(Tool::Merge(arguments)), _) => return results::merge_files(arguments),
         (Some(Tool::Floor(arguments)), _) => return floor::measure_floor(arguments),
-        (Some(Tool::Echo(arguments)), _) => return floor::serve_echo(arguments),
+        (Some(Tool::Echo(arguments)), _) => return echo::serve_echo(arguments),
         (None, path) => path.as_ref().context("--workload is required")?,
     };
     let FleetOptions { machine_index, machine_count, .. } = arguments.fleet;
