@@ -132,11 +132,13 @@ class LibraryTest(unittest.TestCase):
                 connection.script_flush()
         run_rounds(3)
 
-    def test_bullmq_loses_no_job_in_a_kill_and_a_freeze(self) -> None:
-        proxy = self.enterContext(self.cluster.run_proxy("--reply-timeout=15000"))
+    def check_kill_and_freeze(self, script_name: str, proxy_count: int) -> None:
+        proxies = [
+            self.enterContext(self.cluster.run_proxy("--reply-timeout=15000")) for _ in range(proxy_count)
+        ]
         process = self.enterContext(
             subprocess.Popen(
-                ["node", "bullmq.mjs", proxy.address],
+                ["node", script_name, *(proxy.address for proxy in proxies)],
                 stdin=subprocess.PIPE,
                 stdout=subprocess.PIPE,
                 text=True,
@@ -152,6 +154,12 @@ class LibraryTest(unittest.TestCase):
             with keep_fault(primary):
                 print(file=process.stdin, flush=True)
                 self.assertEqual(process.stdout.readline(), "done\n")
+
+    def test_bullmq_loses_no_job_in_a_kill_and_a_freeze(self) -> None:
+        self.check_kill_and_freeze("bullmq.mjs", proxy_count=1)
+
+    def test_socket_io_broadcasts_resume_after_a_kill_and_a_freeze(self) -> None:
+        self.check_kill_and_freeze("socket_io.mjs", proxy_count=2)
 
     def test_cluster_clients(self) -> None:
         seeds = [server.address.split(":") for server in self.cluster.servers]

@@ -18,11 +18,13 @@ use crate::context::{Context, Environment};
 use crate::error::{CommandError, Failure, PANIC_ERROR, Result};
 use crate::field_deadlines::purge_expired_fields;
 use crate::handlers::blocking::BlockingMode;
-use crate::mutation::MutationBuffer;
+use crate::mutation::{MutationBuffer, MutationMark};
+use crate::notifications::{Event, list_command_events, list_field_expiry_events};
 use crate::once::{Admission, SessionSlot};
 use crate::overlay::{EmptyView, Overlay};
 use crate::owned_request::SharedBuffer;
 use crate::pop_records::PARTITION_RECORD_KEY;
+use crate::publications::{Audience, Publication};
 use crate::scripting::{ScriptAccess, ScriptSlot};
 use crate::view::{Key, Miss, View};
 
@@ -108,6 +110,8 @@ pub struct RequestOptions<'a> {
     /// Refuses the transaction, or the first one of a batch that has a [`crate::SessionAnnotation`]. A retry whose reply is stored
     /// still gets that reply.
     pub has_lost_watch: bool,
+    /// The subscribers.
+    pub audience: Audience<'a>,
 }
 
 /// A request whose keys are all in one slot.
@@ -419,7 +423,12 @@ impl<'a> Execution<'a> {
         let mut has_deleted_expired_data = false;
         loop {
             let (reply_length, mutation_offset) = (self.reply.buffer.len(), self.mutations.mark_offset());
-            let Err(failure) = self.run_handler(command, is_nested) else { return Ok(()) };
+            let Err(failure) = self.run_handler(command, is_nested) else {
+                if self.options.audience.receives_events && command.is_write() {
+                    self.record_command_events(command, mutation_offset);
+                }
+                return Ok(());
+            };
             self.reply.buffer.truncate(reply_length);
             self.mutations.truncate(mutation_offset);
             let failure = match failure {
@@ -464,6 +473,19 @@ impl<'a> Execution<'a> {
         context.check_output_size()
     }
 
+    #[cold]
+    fn record_command_events(&mut self, command: Command<'_>, mutation_offset: MutationMark) {
+        self.record_events(list_command_events(
+            command,
+            self.overlay.get_view(),
+            self.mutations.iter_from(mutation_offset),
+        ));
+    }
+
+    fn record_events(&mut self, events: impl IntoIterator<Item = Publication>) {
+        events.into_iter().for_each(|event| self.mutations.push_publication(event));
+    }
+
     /// Reads every key and member that `command` names, so that the view learns all its misses at once.
     #[cold]
     fn probe_arguments(&self, command: Command<'_>) {
@@ -502,10 +524,21 @@ impl<'a> Execution<'a> {
     fn delete_if_expired(&mut self, key: Key<'_>) -> std::result::Result<(), Miss> {
         match self.overlay.get_header(key)? {
             Some(header) if header.is_expired(self.environment.now) => {
-                self.mutations.push_key_deletion(key, &header)
+                self.mutations.push_key_deletion(key, &header);
+                self.record_events(
+                    self.options.audience.receives_events.then(|| Event::create_expiry(key.name)),
+                );
             }
             Some(header) => {
-                purge_expired_fields((&self.overlay, key), header, &self.environment, self.mutations)?
+                let mutation_offset =
+                    self.options.audience.receives_events.then(|| self.mutations.mark_offset());
+                purge_expired_fields((&self.overlay, key), header, &self.environment, self.mutations)?;
+                if let Some(offset) = mutation_offset {
+                    self.record_events(list_field_expiry_events(
+                        self.overlay.get_view(),
+                        self.mutations.iter_from(offset),
+                    ));
+                }
             }
             None => {}
         }

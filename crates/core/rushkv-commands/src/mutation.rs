@@ -9,6 +9,7 @@ use std::ops::Range;
 use rushkv_types::Version;
 
 use crate::context::MAX_MUTATION_BYTES;
+use crate::publications::Publication;
 use crate::view::{Header, Key, Keyspace, ObjectType};
 
 /// The version of the encoding of mutations and headers, and of the layout of elements.
@@ -94,7 +95,14 @@ impl<'a> Header<'a> {
     }
 }
 
-/// The encoded mutations of one request, in order. Reusing a buffer avoids allocation.
+/// A position in a [`MutationBuffer`].
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct MutationMark {
+    pub(crate) byte_count: usize,
+    publication_count: usize,
+}
+
+/// The encoded mutations of one request, in order, and its publications. Reusing a buffer avoids allocation.
 #[derive(Clone, Debug, Default)]
 pub struct MutationBuffer {
     bytes: Vec<u8>,
@@ -104,6 +112,9 @@ pub struct MutationBuffer {
     omitted_name_bytes: usize,
     /// Whether a reply reveals the version that these mutations will get.
     pub(crate) is_version_reported: bool,
+    /// They are not logged, so a request may have some and no mutation.
+    publications: Vec<Publication>,
+    pub(crate) publication_bytes: usize,
 }
 
 impl MutationBuffer {
@@ -122,14 +133,14 @@ impl MutationBuffer {
     /// Removes all mutations.
     #[inline]
     pub fn clear(&mut self) {
-        self.truncate(0);
+        self.truncate(MutationMark::default());
         self.is_version_reported = false;
     }
 
     /// Returns the mutations.
     #[inline]
     pub fn iter(&self) -> impl Iterator<Item = Mutation<'_>> {
-        self.iter_from(0)
+        self.iter_from(MutationMark::default())
     }
 
     /// Appends `change` of `key`.
@@ -176,8 +187,22 @@ impl MutationBuffer {
         self.push_change(key, Change::DeleteHeader);
     }
 
-    /// Appends the mutations of `other`.
-    pub(crate) fn append_mutations(&mut self, other: &Self) {
+    /// Appends `publication`.
+    pub fn push_publication(&mut self, publication: Publication) {
+        self.publication_bytes += publication.get_memory_bytes();
+        self.publications.push(publication);
+    }
+
+    /// Removes and returns the publications.
+    #[inline]
+    pub fn take_publications(&mut self) -> Vec<Publication> {
+        self.publication_bytes = 0;
+        std::mem::take(&mut self.publications)
+    }
+
+    /// Appends the mutations and publications of `other`.
+    pub(crate) fn append_mutations(&mut self, other: Self) {
+        other.publications.into_iter().for_each(|publication| self.push_publication(publication));
         self.bytes.extend_from_slice(&other.bytes);
         self.is_version_reported |= other.is_version_reported;
         self.last_name = None;
@@ -185,20 +210,23 @@ impl MutationBuffer {
 
     /// Returns an offset for `truncate` and `iter_from`.
     #[inline]
-    pub(crate) fn mark_offset(&mut self) -> usize {
+    pub(crate) fn mark_offset(&mut self) -> MutationMark {
         self.last_name = None;
-        self.bytes.len()
+        MutationMark { byte_count: self.bytes.len(), publication_count: self.publications.len() }
     }
 
     #[inline]
-    pub(crate) fn truncate(&mut self, offset: usize) {
-        self.bytes.truncate(offset);
+    pub(crate) fn truncate(&mut self, offset: MutationMark) {
+        self.bytes.truncate(offset.byte_count);
         self.last_name = None;
+        while self.publications.len() > offset.publication_count {
+            self.publication_bytes -= self.publications.pop().map_or(0, |each| each.get_memory_bytes());
+        }
     }
 
     #[inline]
-    pub(crate) fn iter_from(&self, offset: usize) -> impl Iterator<Item = Mutation<'_>> {
-        decode_mutations(&self.bytes[offset..])
+    pub(crate) fn iter_from(&self, offset: MutationMark) -> impl Iterator<Item = Mutation<'_>> {
+        decode_mutations(&self.bytes[offset.byte_count..])
             .map(|mutation| mutation.expect("the buffer holds its own encoding"))
     }
 

@@ -9,7 +9,7 @@ use std::sync::atomic::AtomicBool;
 
 use rushkv_types::Version;
 
-use crate::mutation::{Change, MutationBuffer};
+use crate::mutation::{Change, MutationBuffer, MutationMark};
 use crate::view::{ElementScan, ElementVisitor, Header, Key, MemoryObserver, Miss, View};
 
 /// The cost of a lookup that the overlay answers, relative to that of one element of a scan.
@@ -50,13 +50,13 @@ pub(crate) struct Overlay<'a> {
     /// The changed objects of each keyspace, by name.
     objects: [BTreeMap<Vec<u8>, ChangedObject>; 2],
     /// The offset in the mutation buffer up to which `objects` reflects it.
-    absorbed_offset: usize,
+    absorbed_offset: MutationMark,
 }
 
 impl<'a> Overlay<'a> {
     #[inline]
     pub(crate) fn new(base: &'a dyn View) -> Self {
-        Self { base, objects: Default::default(), absorbed_offset: 0 }
+        Self { base, objects: Default::default(), absorbed_offset: MutationMark::default() }
     }
 
     pub(crate) fn get_base(&self) -> &'a dyn View {
@@ -66,7 +66,7 @@ impl<'a> Overlay<'a> {
     /// Returns the overlay, or the faster base view while the two are equal.
     #[inline]
     pub(crate) fn get_view(&self) -> &dyn View {
-        if self.absorbed_offset == 0 { self.base } else { self }
+        if self.absorbed_offset.byte_count == 0 { self.base } else { self }
     }
 
     /// Makes the mutations that were added since the last call visible.

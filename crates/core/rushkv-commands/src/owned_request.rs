@@ -10,6 +10,7 @@ use rushkv_types::Version;
 use crate::command::Command;
 use crate::execute::{Request, RequestBody, RequestOptions, Watch};
 use crate::handlers::blocking::BlockingMode;
+use crate::publications::{Audience, ReceiverCounter};
 use crate::scripting::{ScriptAccess, ScriptEngine};
 use crate::spec::CommandSpec;
 
@@ -44,6 +45,8 @@ pub struct OwnedRequest {
     pop_epoch: Option<rushkv_types::Epoch>,
     full_disk_error: Option<String>,
     has_lost_watch: bool,
+    receiver_counter: Option<Arc<dyn ReceiverCounter>>,
+    receives_events: bool,
     /// The scripts that the commands name, and the key prefixes that restrict them.
     scripts: Option<(ScriptEngine, Vec<String>)>,
 }
@@ -88,6 +91,8 @@ impl OwnedRequest {
             pop_epoch: request.options.pop_epoch,
             full_disk_error: request.options.full_disk_error.map(str::to_owned),
             has_lost_watch: request.options.has_lost_watch,
+            receiver_counter: request.options.audience.counter.cloned(),
+            receives_events: request.options.audience.receives_events,
             scripts: request
                 .options
                 .scripts
@@ -126,6 +131,10 @@ impl OwnedRequest {
             buffer: None,
             full_disk_error: self.full_disk_error.as_deref(),
             has_lost_watch: self.has_lost_watch,
+            audience: Audience {
+                counter: self.receiver_counter.as_ref(),
+                receives_events: self.receives_events,
+            },
         };
         visit(&Request { body, envelope: self.envelope, protocol: self.protocol, options })
     }

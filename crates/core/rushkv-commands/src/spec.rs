@@ -96,6 +96,8 @@ pub struct CommandSpec {
     /// If there are any, argument 1 must be one of them or `HELP`.
     pub(crate) subcommands: &'static [Subcommand],
     pub(crate) is_script: bool,
+    /// Whether it subscribes, or may publish to a classic channel.
+    pub involves_pubsub: bool,
     pub(crate) handler: Option<Handler>,
 }
 

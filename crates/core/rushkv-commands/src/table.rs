@@ -9,7 +9,7 @@ use crate::handlers::{
 };
 use crate::spec::MemberPositions::{AfterKey, At, FieldValuePairs, ScoreMemberPairs};
 use crate::spec::{Access, CommandSpec, Handler, KeyPositions, MemberPositions, Subcommand, TimeoutPosition};
-use crate::{once, pop_records, scripting};
+use crate::{once, pop_records, publications, scripting};
 
 const ONE_KEY: KeyPositions = KeyPositions::Range { first: 1, last: 1, step: 1 };
 const TWO_KEYS: KeyPositions = KeyPositions::Range { first: 1, last: 2, step: 1 };
@@ -217,6 +217,18 @@ const DEFINITIONS: &[CommandSpec] = &[
     define_write("evalsha", -3, scripting::execute_evalsha).with_script(),
     define_read("eval_ro", -3, scripting::execute_eval_ro).with_script(),
     define_read("evalsha_ro", -3, scripting::execute_evalsha_ro).with_script(),
+    // Pub/sub.
+    define_write("publish", 3, publications::execute_publish).with_pubsub(),
+    define_write("spublish", 3, publications::execute_spublish),
+    define_write("rkv.publish", -4, publications::execute_publish_in_slot).with_pubsub(),
+    define_server("subscribe", -2, Access::Read).with_pubsub(),
+    define_server("ssubscribe", -2, Access::Read).with_pubsub(),
+    define_server("psubscribe", -2, Access::Read).with_pubsub(),
+    define_server("unsubscribe", -1, Access::Connection).with_pubsub(),
+    define_server("sunsubscribe", -1, Access::Connection).with_pubsub(),
+    define_server("punsubscribe", -1, Access::Connection).with_pubsub(),
+    define_server("pubsub", -2, Access::Read).with_pubsub(),
+    define_server("rkv.link", 2, Access::Read),
     // Versions and exactly-once execution.
     define_read("rkv.version", -2, versions::execute_version),
     define_write("rkv.advance", 2, versions::execute_advance),
@@ -231,7 +243,7 @@ const DEFINITIONS: &[CommandSpec] = &[
     define_keyless("unwatch", 1, keyless::execute_unwatch),
     // Commands that the server implements.
     define_server("multi", 1, Access::Connection),
-    define_server("exec", 1, Access::Connection),
+    define_server("exec", 1, Access::Connection).with_pubsub(),
     define_server("discard", 1, Access::Connection),
     define_server("watch", -2, Access::Read).with_keys(ALL_KEYS),
     define_server("scan", -2, Access::Read),
@@ -278,6 +290,7 @@ const fn define_server(name: &'static str, arity: i8, access: Access) -> Command
         timeout: None,
         subcommands: &[],
         is_script: false,
+        involves_pubsub: false,
         handler: None,
     }
 }
@@ -296,7 +309,7 @@ const fn define_write(name: &'static str, arity: i8, handler: Handler) -> Comman
 
 impl CommandSpec {
     const fn with_keys(self, keys: KeyPositions) -> Self {
-        Self { keys, ..self }
+        Self { keys, involves_pubsub: matches!(keys, KeyPositions::Wrapper), ..self }
     }
 
     const fn with_timeout_after(self, keys: KeyPositions) -> Self {
@@ -316,7 +329,11 @@ impl CommandSpec {
     }
 
     const fn with_script(self) -> Self {
-        Self { keys: KeyPositions::CountedAfterOperand, is_script: true, ..self }
+        Self { keys: KeyPositions::CountedAfterOperand, is_script: true, involves_pubsub: true, ..self }
+    }
+
+    const fn with_pubsub(self) -> Self {
+        Self { involves_pubsub: true, ..self }
     }
 
     const fn with_members(self, members: MemberPositions) -> Self {

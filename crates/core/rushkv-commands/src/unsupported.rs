@@ -10,8 +10,8 @@ const COMMAND_NAMES: &str = "\
     arcount ardel ardelrange arget argetrange argrep arinfo arinsert arlastitems arlen armget armset arnext arop \
     arring arscan arseek arset asking cluster clusterscan commandlog dbsize delex digest flushall flushdb geoadd \
     geodist geohash geopos georadius georadius_ro georadiusbymember georadiusbymember_ro geosearch geosearchstore \
-    increx info keys lastsave lcs lolwut migrate move msetex object pfdebug pfselftest publish pubsub randomkey \
-    readonly readwrite restore-asking scan slowlog sort sort_ro spublish swapdb trimslots vadd vcard vdim vemb \
+    increx info keys lastsave lcs lolwut migrate move msetex object pfdebug pfselftest pubsub randomkey \
+    readonly readwrite restore-asking scan slowlog sort sort_ro swapdb trimslots vadd vcard vdim vemb \
     vgetattr vinfo vismember vlinks vrandmember vrange vrem vsetattr vsim wait waitaof xackdel xcfgset xdelex \
     xidmprecord xnack";
 

@@ -27,6 +27,7 @@ mod compat;
 mod executor;
 mod forwarding;
 mod frontend;
+mod pubsub;
 mod retention;
 mod server;
 mod settings;

@@ -31,6 +31,7 @@ use crate::frontend::clients::Clients;
 use crate::frontend::departures::Departures;
 use crate::frontend::local::CommandResult;
 use crate::frontend::topology::Topology;
+use crate::pubsub::PubSub;
 use crate::retention::archiver::Archiver;
 use crate::retention::feed::Feeds;
 use crate::retention::transfer::Uploads;
@@ -99,6 +100,7 @@ pub struct Server {
     pub(crate) exports: Exports,
     pub(crate) feeds: Feeds,
     pub(crate) uploads: Uploads,
+    pub(crate) pubsub: PubSub,
     pub(crate) archiver: Archiver,
     pub(crate) hot_keys: HotKeySampler,
     pub(crate) slow_log: SlowLog,
@@ -152,6 +154,7 @@ impl Server {
             exports: Exports::default(),
             feeds: Feeds::default(),
             uploads: Uploads::default(),
+            pubsub: PubSub::new(),
             archiver: Archiver::new(settings.archive.clone()),
             hot_keys: HotKeySampler::new(random.fork_stream()),
             forwarded_scans: ForwardedScans::new(random.fork_stream()),
@@ -320,6 +323,7 @@ impl Server {
                 self.store.commit_version(partition, version);
                 self.feeds.record_commit(partition);
                 self.release_committed_replies(host, partition, version);
+                self.release_sweep_events(host, partition, version);
             }
             Notification::Persisted { partition, version } => {
                 self.store.mark_persisted(partition, version);
@@ -368,6 +372,7 @@ impl Server {
                 partitions.iter().for_each(|&partition| self.waiting.wake_partition(partition));
                 self.waiting.wake_all_round_trips();
                 self.publish_routes(&change);
+                self.pubsub.record_map_change(&change, self.replicator.get_map().get_partition_count());
                 if !partitions.is_empty() {
                     self.publish_members(self.clients.subscribers.clone(), partitions.iter().copied());
                 }
@@ -389,6 +394,7 @@ impl Server {
         self.promoted_partitions.remove(&partition);
         self.announce_role(partition, false);
         self.lost_watches.handle_demotion(partition);
+        self.discard_sweep_events(partition);
         self.orphan_uncommitted_replies(host, partition);
         self.waiting.wake_whole_queue(Wait::LongQueue(partition));
         self.waiting.wake_whole_queue(Wait::Clocks);
@@ -608,7 +614,7 @@ impl Node for Server {
         // Prepares leave before client replies, because a write waits for the slowest of its backups.
         let replication_deadline = self.replicator.flush_output(host);
         let has_late_notifications = self.process_notifications(host);
-        let reader_deadline = self.advance_log_readers(host);
+        let reader_deadline = self.advance_log_readers(host).min(self.advance_pubsub(host));
         self.start_long_requests();
         let departure_deadline = self.announce_departures();
         let watch_deadline = self.update_lost_watches(host);
@@ -630,6 +636,7 @@ impl Node for Server {
         self.turn = TurnUsage::default();
         let has_more_work = has_late_notifications
             || has_due_fragments
+            || self.has_pubsub_work()
             || self.clients.has_scheduled()
             || self.clients.has_unflushed_output()
             || self.waiting.has_woken();

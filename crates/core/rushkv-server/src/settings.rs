@@ -25,6 +25,8 @@ pub const MIN_SERVER_REPLY_TIMEOUT: Duration = Duration::from_millis(500);
 /// The settings of a [`crate::Server`].
 #[derive(Clone, Debug)]
 pub struct ServerSettings {
+    /// The value of `notify-keyspace-events`, which selects the notifications for the clients that subscribe at this server.
+    pub event_flags: rushkv_commands::notifications::EventFlags,
     /// Addresses, leases, the log and copies.
     pub replication: ReplicationSettings,
     /// The object cache and the expiry sweep.
@@ -75,6 +77,7 @@ impl ServerSettings {
     /// Returns the default settings around `replication`.
     pub fn new(replication: ReplicationSettings) -> Self {
         Self {
+            event_flags: Default::default(),
             replication,
             store: StoreSettings::default(),
             users: Vec::new(),

@@ -55,11 +55,17 @@ impl<WatchState> Session<WatchState> {
 
     /// Returns the start of this connection's line in `CLIENT INFO` and `CLIENT LIST`. The endpoint may append fields.
     pub fn format_client(&self, address: &str, user_name: &str, age_seconds: u64) -> String {
+        let [channel_count, shard_count, pattern_count] =
+            self.subscriber.map_or([0; 3], |each| each.status.topic_counts);
         format!(
-            "id={} addr={address} name={} age={age_seconds} flags={} db=0 user={user_name} resp={} lib-name={} lib-ver={}",
+            "id={} addr={address} name={} age={age_seconds} flags={} db=0 sub={channel_count} psub={pattern_count} ssub={shard_count} user={user_name} resp={} lib-name={} lib-ver={}",
             self.id,
             self.name,
-            if self.is_read_only { 'r' } else { 'N' },
+            match self.is_read_only {
+                _ if channel_count + shard_count + pattern_count > 0 => 'P',
+                true => 'r',
+                false => 'N',
+            },
             self.get_protocol_version(),
             self.library_name,
             self.library_version,

@@ -1,12 +1,13 @@
-//! `INFO` and `CONFIG GET`.
+//! `INFO` and `CONFIG`.
 
 use std::fmt::Write;
 
 use rushkv_commands::match_glob;
+use rushkv_commands::notifications::EventFlags;
 use rushkv_resp::ReplyWriter;
 use rushkv_resp::limits::{MAX_VALUE_BYTES, check_limit};
 
-use crate::{CommandResult, create_subcommand_error, get_subcommand};
+use crate::{Action, CommandResult, create_subcommand_error, format_argument, get_subcommand};
 
 /// The Redis version whose commands are implemented. Clients select features by it.
 pub(crate) const REDIS_VERSION: &str = "7.2.4";
@@ -36,18 +37,32 @@ pub struct Endpoint<'a> {
     pub max_connections: usize,
     /// The memory limit of all client buffers.
     pub client_buffer_bytes: usize,
+    /// The value of `notify-keyspace-events`.
+    pub event_flags: EventFlags,
 }
 
 /// The reply to `INFO`, as titles with their fields.
 pub struct Information(Vec<(&'static str, Fields)>);
 
-/// Returns the patterns of `CONFIG GET`.
-pub(crate) fn parse_config<'a>(arguments: &'a [&'a [u8]]) -> CommandResult<&'a [&'a [u8]]> {
-    let ("get", patterns @ [_, ..]) = (&*get_subcommand(arguments), &arguments[2..]) else {
-        return Err(create_subcommand_error(arguments, &["get"]));
-    };
-    check_limit("pattern", patterns.iter().map(|pattern| pattern.len()).sum(), MAX_CONFIG_PATTERN_BYTES)?;
-    Ok(patterns)
+pub(crate) fn parse_config<'a, WatchState>(
+    arguments: &'a [&'a [u8]],
+) -> CommandResult<Action<'a, WatchState>> {
+    match (&*get_subcommand(arguments), &arguments[2..]) {
+        ("get", patterns @ [_, ..]) => {
+            check_limit(
+                "pattern",
+                patterns.iter().map(|pattern| pattern.len()).sum(),
+                MAX_CONFIG_PATTERN_BYTES,
+            )?;
+            Ok(Action::ListParameters(patterns))
+        }
+        ("set", [name, value]) if name.eq_ignore_ascii_case(b"notify-keyspace-events") => {
+            let event_flags = format_argument(value).parse();
+            Ok(Action::SetEventFlags(event_flags.map_err(|error| format!("ERR CONFIG SET failed: {error}"))?))
+        }
+        ("set", [_, _, ..]) => Err("ERR CONFIG SET supports only 'notify-keyspace-events'".into()),
+        _ => Err(create_subcommand_error(arguments, &["get", "set"])),
+    }
 }
 
 impl Endpoint<'_> {
@@ -67,7 +82,7 @@ impl Endpoint<'_> {
             "maxmemory": 0,
             "maxmemory-clients": self.client_buffer_bytes,
             "maxmemory-policy": "noeviction",
-            "notify-keyspace-events": "",
+            "notify-keyspace-events": self.event_flags,
             "proto-max-bulk-len": MAX_VALUE_BYTES,
             "save": "",
             "timeout": 0,

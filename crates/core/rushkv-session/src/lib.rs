@@ -12,8 +12,10 @@ mod information;
 mod keyspace;
 mod library;
 mod memory;
+mod publications;
 mod resend_risk;
 mod session;
+mod subscriptions;
 mod transaction;
 
 pub use arguments::{create_subcommand_error, format_argument, get_subcommand, parse_integer_argument};
@@ -28,6 +30,7 @@ pub use memory::{
 };
 pub use resend_risk::{ResendRisk, UnfinishedWork};
 pub use session::{Action, Session, needs_earlier_replies};
+pub use subscriptions::{Subscriber, USER_CHANGE_ERROR};
 pub use transaction::{Transaction, merge_slots, visit_commands};
 
 /// The result of a command. The error is the reply.

@@ -1,8 +1,12 @@
 //! The state of a connection, and the dispatch of its commands.
 
 use rushkv_commands::Command;
+use rushkv_commands::notifications::EventFlags;
+use rushkv_pubsub::HubCommand;
 use rushkv_resp::{Protocol, ReplyWriter};
 
+use crate::publications::PublicationRoute;
+use crate::subscriptions::{Subscriber, is_hub_command, parse_hub_command};
 use crate::{
     ClusterCommand, CommandResult, KeyspaceCommand, Login, Transaction, WaitCommand, is_keyspace_command,
 };
@@ -23,6 +27,10 @@ pub struct Session<WatchState> {
     pub is_read_only: bool,
     /// Present from `WATCH` or `MULTI` until the end of the transaction.
     pub transaction: Option<Box<Transaction<WatchState>>>,
+    /// Present while the connection has a subscription, or a pub/sub command without a reply.
+    pub subscriber: Option<Subscriber>,
+    /// The route of the unanswered requests that may publish.
+    pub(crate) publication_route: Option<PublicationRoute>,
 }
 
 /// What the endpoint must do for a command. It writes the reply, unless the variant says that it has been written.
@@ -37,9 +45,9 @@ pub enum Action<'a, WatchState> {
     Watch(&'a [&'a [u8]]),
     /// Verify the credentials, if any, and call [`Session::complete_login`].
     Login(Login<'a>),
-    /// Restore the identity of a new connection. The reply has been written.
+    /// Restore the identity of a new connection, and call [`Session::leave_hub`]. The reply has been written.
     Reset,
-    /// Execute nothing more, and close the connection after the reply, which has been written.
+    /// Call [`Session::leave_hub`], execute nothing more, and close the connection after the reply, which has been written.
     Close,
     /// Let backups answer reads, or clear [`Session::is_read_only`]. The reply has been written.
     PermitBackupReads,
@@ -49,6 +57,10 @@ pub enum Action<'a, WatchState> {
     DescribeEndpoint(&'a [&'a [u8]]),
     /// Call [`crate::Endpoint::write_parameters`] with these patterns.
     ListParameters(&'a [&'a [u8]]),
+    /// Change `notify-keyspace-events`.
+    SetEventFlags(EventFlags),
+    /// Call [`Session::push_hub_command`].
+    PubSub(HubCommand),
     /// Describe the cluster.
     Cluster(ClusterCommand),
     /// Call [`WaitCommand::write_reply`].
@@ -82,10 +94,11 @@ impl<WatchState: Default> Session<WatchState> {
         self.transaction.as_ref().is_some_and(|transaction| transaction.has_watches())
     }
 
-    /// Returns the memory of the watches and the queued commands.
+    /// Returns the memory of the watches, the subscriptions and the queued commands.
     #[inline]
     pub fn get_memory_bytes(&self) -> usize {
         self.transaction.as_ref().map_or(0, |transaction| transaction.get_memory_bytes())
+            + self.subscriber.as_ref().map_or(0, |subscriber| subscriber.status.memory_bytes)
     }
 
     /// Records that a request has been refused. After `MULTI`, that frees the transaction and makes its `EXEC` fail.
@@ -114,6 +127,7 @@ impl<WatchState: Default> Session<WatchState> {
                 writer.write_simple("RESET");
                 Ok(Action::Reset)
             }
+            _ if self.is_in_subscribed_mode() => Self::handle_subscribed_command(command, writer),
             _ if self.is_queuing() => self.continue_transaction(command, frame, writer),
             _ => self.start_command(command, writer),
         };
@@ -129,9 +143,10 @@ impl<WatchState: Default> Session<WatchState> {
         match command.spec.name {
             "exec" => {
                 let transaction = self.transaction.take().filter(|transaction| !transaction.is_aborted());
-                return Ok(Action::Commit(
-                    transaction.ok_or("EXECABORT Transaction discarded because of previous errors.")?,
-                ));
+                let mut transaction =
+                    transaction.ok_or("EXECABORT Transaction discarded because of previous errors.")?;
+                transaction.bind_publications()?;
+                return Ok(Action::Commit(transaction));
             }
             "discard" => {
                 self.transaction = None;
@@ -171,10 +186,11 @@ impl<WatchState: Default> Session<WatchState> {
             "hello" => return Login::parse_hello(arguments, self.protocol).map(Action::Login),
             "client" => return self.handle_client_command(arguments, writer),
             "info" => return Ok(Action::DescribeEndpoint(&arguments[1..])),
-            "config" => return crate::information::parse_config(arguments).map(Action::ListParameters),
+            "config" => return crate::information::parse_config(arguments),
             "cluster" => return crate::cluster::handle_cluster_command(arguments, writer),
             "wait" | "waitaof" => return WaitCommand::parse_command(command).map(Action::Wait),
             _ if command.spec.is_executable() => return Ok(Action::Execute),
+            _ if is_hub_command(command) => return parse_hub_command(command).map(Action::PubSub),
             _ if is_keyspace_command(command) => {
                 return KeyspaceCommand::parse_command(command).map(Action::Keyspace);
             }

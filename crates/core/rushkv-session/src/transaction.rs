@@ -34,6 +34,9 @@ pub struct Transaction<WatchState> {
     /// The queued commands.
     frames: Vec<u8>,
     has_keys: bool,
+    /// Whether a queued command [involves pub/sub](rushkv_commands::CommandSpec::involves_pubsub), and whether one is `PUBLISH`.
+    pub(crate) may_publish: bool,
+    has_publish: bool,
     /// The committed version of the partition at the first `WATCH`. See [`rushkv_commands::Watch::partition_version`].
     pub partition_version: Option<Version>,
     /// What the endpoint keeps for the watches. It ends with them.
@@ -110,6 +113,17 @@ impl<WatchState: Default> Transaction<WatchState> {
             check_limit("transaction", self.frames.len() + frame.len(), MAX_REQUEST_BYTES)?;
             self.frames.extend_from_slice(frame);
             self.has_keys = self.has_keys || !command.get_keys().is_empty();
+            self.may_publish |= command.spec.involves_pubsub;
+            self.has_publish |= command.spec.name == "publish";
+        }
+        Ok(())
+    }
+
+    /// Moves each `PUBLISH` into the slot of the transaction.
+    pub(crate) fn bind_publications(&mut self) -> CommandResult {
+        if self.has_publish {
+            let watched_key = self.get_watches().next().map(|(key, _)| key);
+            self.frames = crate::publications::bind_publications(&self.frames, watched_key)?;
         }
         Ok(())
     }

@@ -70,6 +70,9 @@ impl Simulation {
         if let Some(max_bytes) = plan.retained_log_bytes {
             self.start_feed(max_bytes, Some(plan.seed))?;
         }
+        if plan.has_pubsub {
+            self.start_pubsub(plan.seed)?;
+        }
         if let Some(archive) = plan.archive {
             self.enable_archive(archive.policy)?;
             self.cluster.archive_store.set_failure_percent(archive.failure_percent);
@@ -111,7 +114,9 @@ impl Simulation {
             self.check_service(plan.topology.partition_count)?;
         }
         self.clients.set_load_enabled(&mut self.world, false);
+        self.set_publishers_paused(true);
         self.repair_cluster(plan)?;
+        self.finish_pubsub()?;
         if plan.has_upgrade {
             self.finish_upgrade()?;
         }

@@ -43,6 +43,9 @@ pub struct Plan {
     /// Creates the cluster at feature version 0, and requires a finalization to succeed once it is healthy again.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub has_upgrade: bool,
+    /// Adds publishers and subscribers.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_pubsub: bool,
     /// Makes each partition retain this much of its log, and adds a consumer of the change feed.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub retained_log_bytes: Option<u64>,

@@ -221,6 +221,7 @@ impl Scenario {
             has_faults_during_init: false,
             checks_only_safety: false,
             has_upgrade: false,
+            has_pubsub: false,
             retained_log_bytes: None,
             archive: None,
             lost_partition: None,

@@ -55,6 +55,8 @@ pub struct Simulation {
     pub operator: Operator,
     /// The consumer of the change feed.
     pub feed: Option<FeedConsumer>,
+    /// The publishers and subscribers.
+    pub(crate) pubsub: Option<crate::clients::PubSubLoad>,
     pub(crate) oracles: Oracles,
     version_oracle: Option<VersionOracle>,
     turn_pool: TurnPool,
@@ -94,6 +96,7 @@ impl Simulation {
             operator: Operator::new(machine_count + client_count),
             open_loop: None,
             feed: None,
+            pubsub: None,
             is_data_loss_permitted: false,
             held_writes: Vec::new(),
             oracles: Oracles::new(plan, machine_count),
@@ -145,6 +148,15 @@ impl Simulation {
                     if let Some(feed) = self.feed.as_mut().filter(|feed| feed.has_connection(connection)) =>
                 {
                     feed.handle_stream(&mut self.world, &self.oracles, connection, event)?;
+                }
+                Step::Stream(_, connection, event)
+                    if let Some(load) =
+                        self.pubsub.as_mut().filter(|load| load.has_connection(connection)) =>
+                {
+                    load.handle_stream(&mut self.world, connection, event)?;
+                }
+                Step::PubSubTimer => {
+                    self.pubsub.iter_mut().try_for_each(|load| load.handle_timer(&mut self.world))?
                 }
                 Step::ClientTimer(endpoint) if endpoint == self.operator.endpoint => {
                     self.feed.iter_mut().for_each(|feed| feed.handle_timer(&mut self.world))

@@ -96,6 +96,7 @@ pub fn draw_plan(seed: u64) -> Plan {
         checks_only_safety: false,
         has_faults_during_init: seed.is_multiple_of(8),
         has_upgrade: false,
+        has_pubsub: false,
         retained_log_bytes: None,
         archive: None,
         lost_partition: (seed % 16 == 1).then_some(PartitionId::FIRST),
@@ -143,6 +144,7 @@ pub fn draw_plan(seed: u64) -> Plan {
     }
     upgrades::add_upgrade(&mut plan);
     plan.load.has_streams = seed % 5 == 4 && !plan.has_upgrade;
+    plan.has_pubsub = seed % 5 == 2 && !plan.has_upgrade && !plan.has_faults_during_init;
     retention::add_retention(&mut plan);
     plan
 }

@@ -13,6 +13,7 @@ use rushkv_session::DEFAULT_USER_NAME;
 
 use super::CommandResult;
 use super::fan_out::FanOutLimiter;
+use super::pubsub::Hubs;
 
 /// A password that a server accepted is trusted for this long, so that logins rarely need a connection.
 const VERIFICATION_LIFETIME: Duration = Duration::from_secs(10);
@@ -39,14 +40,15 @@ pub struct Backends {
     /// By connection id.
     logins: RefCell<BTreeMap<u64, Login>>,
     pub fan_out_limiter: FanOutLimiter,
+    pub hubs: Hubs,
 }
 
 impl Backends {
     pub fn new(frontend: &Frontend) -> Self {
         let default_client =
             (!frontend.requires_authentication).then(|| Client::new(frontend.cluster.clone()));
-        let (users, logins, fan_out_limiter) = Default::default();
-        Self { config: frontend.cluster.clone(), default_client, users, logins, fan_out_limiter }
+        let (users, logins, fan_out_limiter, hubs) = Default::default();
+        Self { config: frontend.cluster.clone(), default_client, users, logins, fan_out_limiter, hubs }
     }
 
     /// Records that the connection `id` acts through `client`, which [`Self::authenticate_user`] has returned.

@@ -192,7 +192,10 @@ impl<Stream: AsyncRead + AsyncWrite + Unpin> Connection<Stream> {
                 tokio::task::yield_now().await;
             }
             let (pressure, limits) = (self.account.get_pressure(), self.get_limits());
-            self.session.requests.collect_replies(&mut self.socket.output);
+            if self.accepts_hub_output() && !self.socket.is_write_blocked {
+                self.session.take_hub_output(limits.read_bytes, &mut self.socket.output);
+            }
+            self.session.collect_replies(&mut self.socket.output);
             let is_waiting = !self.session.requests.is_empty() && self.socket.output.get_byte_count() == 0;
             self.release_failed_slots()?;
             self.refuse_abandoned_writes().await;
@@ -259,12 +262,18 @@ impl<Stream: AsyncRead + AsyncWrite + Unpin> Connection<Stream> {
             && (!self.resend_risk.has_write() || self.resend_risk.may_continue(read_clock()))
     }
 
+    /// Returns whether the output of the hub may be taken. Messages alone must not keep a stopping proxy running.
+    fn accepts_hub_output(&self) -> bool {
+        !self.is_stopping || self.session.state.has_pending_hub_reply()
+    }
+
     /// Returns whether the connection may close.
     fn is_finished(&self, stop: &Stop) -> io::Result<bool> {
         let (session, socket) = (&self.session, &self.socket);
         let has_input_ended = session.is_closing || (socket.input.is_closed && *stop == Stop::NeedsInput);
         if !self.is_stopping {
-            return Ok(has_input_ended && session.requests.is_empty() && socket.output.get_byte_count() == 0);
+            let is_answered = session.requests.is_empty() && !session.state.has_pending_hub_reply();
+            return Ok(has_input_ended && is_answered && socket.output.get_byte_count() == 0);
         }
         let work = UnfinishedWork {
             has_replies: !session.requests.is_empty() || socket.output.get_byte_count() > 0,
@@ -417,6 +426,7 @@ impl<Stream: AsyncRead + AsyncWrite + Unpin> Connection<Stream> {
                 }
                 Ok(ParsedRequest::Request { length, frame }) => match session.dispatch_request(&frame) {
                     Dispatch::Started => offset += length,
+                    Dispatch::Deferred => break Stop::Backpressure,
                     Dispatch::Exclusive { .. } if !session.requests.is_empty() => break Stop::Backpressure,
                     Dispatch::Exclusive { argument_count, can_block } => {
                         offset += length;
@@ -437,7 +447,7 @@ impl<Stream: AsyncRead + AsyncWrite + Unpin> Connection<Stream> {
                 }
             }
             request_count += 1;
-            session.requests.collect_replies(output);
+            session.collect_replies(output);
         };
         request_count += usize::from(matches!(stop, Stop::Exclusive(_)));
         self.pipeline_duration.record_execution(request_count, offset);
@@ -464,6 +474,8 @@ impl<Stream: AsyncRead + AsyncWrite + Unpin> Connection<Stream> {
         let pop_version = Cell::default();
         let mut monitor = request.can_block.then(InputMonitor::new);
         let reply_offset = self.socket.output.get_end_offset();
+        let subscriber =
+            self.session.attachment.clone().zip(self.session.state.subscriber).filter(|_| request.can_block);
         let mut execution = pin!(self.session.execute_exclusive_request(
             &request.frame,
             reply_offset,
@@ -474,6 +486,17 @@ impl<Stream: AsyncRead + AsyncWrite + Unpin> Connection<Stream> {
         let reply = poll_fn(|context| {
             self.authentication_timer.check_timeout(context)?;
             _ = self.socket.poll_output(context)?;
+            while let Some((attachment, subscriber)) = &subscriber
+                && attachment.poll_output(context)?
+                && !self.socket.is_write_blocked
+            {
+                attachment.take_messages(
+                    subscriber.id,
+                    rushkv_resp::Protocol::Resp3,
+                    &mut self.socket.output,
+                );
+                _ = self.socket.poll_output(context)?;
+            }
             let previous_phase = phase.get();
             if let Some(monitor) = &mut monitor {
                 let state = monitor.poll_state(context, &mut self.socket, previous_phase, &self.account)?;
@@ -517,7 +540,7 @@ impl<Stream: AsyncRead + AsyncWrite + Unpin> Connection<Stream> {
     fn update_charge(&self) {
         let granted_bytes = if self.has_input_grant { 2 * self.parser.get_expected_bytes() } else { 0 };
         let buffered_bytes = self.socket.input.get_memory_bytes().max(granted_bytes)
-            + self.socket.output.get_byte_count()
+            + self.socket.output.get_memory_bytes()
             + self.session.get_transaction_bytes();
         let total_bytes = buffered_bytes + self.session.requests.get_memory_bytes();
         let buffered_bytes = if self.session.requests.has_calls() { buffered_bytes } else { total_bytes };
@@ -534,6 +557,7 @@ impl<Stream: AsyncRead + AsyncWrite + Unpin> Connection<Stream> {
         is_input_drained: bool,
     ) -> io::Result<()> {
         self.authentication_timer.update_state(self.session.is_authenticated());
+        let accepts_hub_output = self.accepts_hub_output();
         let mut spare_memory = needs_memory.then(|| Box::pin(self.account.wait_for_spare_memory()));
         let check_interval = if self.is_stopping { CLOSE_CHECK_INTERVAL } else { PRESSURE_CHECK_INTERVAL };
         let mut check_timer = (needs_timer || self.is_stopping).then(|| Box::pin(sleep(check_interval)));
@@ -543,6 +567,10 @@ impl<Stream: AsyncRead + AsyncWrite + Unpin> Connection<Stream> {
             self.authentication_timer.check_timeout(context)?;
             let mut has_progress = self.socket.poll_output(context)?.is_ready();
             has_progress |= self.session.requests.poll_results(context).is_ready();
+            if let Some(attachment) = &self.session.attachment {
+                has_progress |=
+                    attachment.poll_output(context)? && accepts_hub_output && !self.socket.is_write_blocked;
+            }
             has_progress |= spare_memory.as_mut().is_some_and(|wait| wait.as_mut().poll(context).is_ready());
             has_progress |= check_timer.as_mut().is_some_and(|timer| timer.as_mut().poll(context).is_ready());
             has_progress |= self.stop_listener.is_stopping() != self.is_stopping;

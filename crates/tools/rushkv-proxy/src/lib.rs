@@ -24,6 +24,7 @@ mod metrics;
 mod multi_key;
 mod pauses;
 mod pipeline_duration;
+mod pubsub;
 mod requests;
 mod scripts;
 mod session;
@@ -105,6 +106,9 @@ pub struct ProxyOptions {
     /// The limit of each thread's buffers for requests and replies.
     #[arg(long, value_name = "SIZE", default_value = "256MiB", value_parser = parse_size)]
     thread_memory: u64,
+    /// The keyspace notifications that subscribers receive, such as `Kx`, unless their user changes that with CONFIG SET.
+    #[arg(long, value_name = "FLAGS", default_value = "")]
+    notify_keyspace_events: rushkv_commands::notifications::EventFlags,
     /// Serve /metrics, /health and /ready over HTTP at this address, without authentication.
     #[arg(long, value_name = "ADDR")]
     metrics_listen: Option<String>,
@@ -163,6 +167,7 @@ pub fn run_proxy(options: &ProxyOptions) -> anyhow::Result<()> {
     // A thread must not block on a full standard error.
     LogWriter::install("warn", false)?;
     let frontend = load_frontend(options)?;
+    pubsub::set_event_flags(None, options.notify_keyspace_events);
     let file_limit = raise_file_limit();
     let max_connection_count = compute_max_clients(file_limit).min(options.max_connections as usize);
     if max_connection_count < options.max_connections as usize {

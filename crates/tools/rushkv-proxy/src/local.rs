@@ -4,21 +4,56 @@
 use rushkv_commands::Command;
 use rushkv_resp::ReplyWriter;
 use rushkv_server::execute_single_shard_command;
-use rushkv_session::{Action, Information, Login};
+use rushkv_session::{Action, Endpoint, Information, Login, USER_CHANGE_ERROR};
 
 use super::CommandResult;
+use super::pubsub::{get_event_flags, set_event_flags};
 use super::scripts::execute_script_command;
 use super::session::Session;
+use super::socket::Output;
 
 impl Session {
     pub(super) async fn execute_login(&mut self, login: Login<'_>) -> CommandResult {
         if let Some((user, password)) = login.credentials {
             let client = self.backends.authenticate_user(user, password).await?;
+            if self.state.subscriber.is_some()
+                && self.backends.get_user_name(self.state.id).as_bytes() != user
+            {
+                return Err(USER_CHANGE_ERROR.into());
+            }
             self.backends.record_login(self.state.id, client.clone(), user);
             self.client = Some(client);
         }
         let mut writer = ReplyWriter::new(&mut self.reply, self.state.protocol);
         self.state.complete_login(login, self.client.is_some(), &self.endpoint, &mut writer)
+    }
+
+    /// Ends the subscriptions without replies.
+    pub(super) fn end_subscriptions(&mut self) {
+        if let Some(attachment) = self.attachment.take() {
+            attachment.end_subscriptions(&mut self.state);
+        }
+    }
+
+    /// Moves the output of the hub to `output`, until that has about `max_bytes`.
+    #[inline]
+    pub fn take_hub_output(&mut self, max_bytes: usize, output: &mut Output) {
+        if let Some(attachment) = &self.attachment {
+            attachment.take_output(
+                &mut self.state,
+                max_bytes.saturating_sub(output.get_byte_count()),
+                output,
+            );
+            self.attachment.take_if(|_| self.state.subscriber.is_none());
+        }
+    }
+
+    /// Moves the finished replies to `output`. A refusal waits for the reply of an earlier command in the hub.
+    #[inline]
+    pub fn collect_replies(&mut self, output: &mut Output) {
+        if !self.state.has_pending_hub_reply() {
+            self.requests.collect_replies(output);
+        }
     }
 
     /// Performs an `action` that needs no call, or else returns it.
@@ -30,11 +65,29 @@ impl Session {
         let writer = &mut ReplyWriter::new(&mut self.reply, self.state.protocol);
         match action {
             Action::None | Action::PermitBackupReads => {}
+            Action::PubSub(command) => {
+                let (id, client) =
+                    (self.state.id, self.client.as_ref().expect("the connection is authenticated"));
+                let attach = || {
+                    self.backends.hubs.attach_connection(
+                        id,
+                        client.get_config(),
+                        self.backends.get_user_name(id),
+                    )
+                };
+                self.attachment.get_or_insert_with(attach).push_command(&mut self.state, command);
+            }
+            Action::SetEventFlags(event_flags) => {
+                set_event_flags(Some(self.backends.get_user_name(self.state.id)), event_flags);
+                writer.write_ok();
+            }
             Action::Reset => {
+                self.end_subscriptions();
                 self.backends.remove_login(self.state.id);
                 self.client = self.backends.get_default_client();
             }
             Action::Close => {
+                self.end_subscriptions();
                 self.watches.end_watch();
                 self.is_closing = true;
             }
@@ -46,7 +99,10 @@ impl Session {
                 );
             }
             Action::DescribeEndpoint(names) => Information::new(&self.endpoint).write_sections(names, writer),
-            Action::ListParameters(patterns) => self.endpoint.write_parameters(patterns, Vec::new(), writer),
+            Action::ListParameters(patterns) => {
+                let event_flags = get_event_flags(&self.backends.get_user_name(self.state.id));
+                Endpoint { event_flags, ..self.endpoint }.write_parameters(patterns, Vec::new(), writer)
+            }
             Action::Cluster(command) => {
                 execute_single_shard_command(&self.advertised_address, command, writer)
             }

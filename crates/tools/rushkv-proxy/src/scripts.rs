@@ -45,6 +45,11 @@ pub fn expand_script(command: Command<'_>) -> Option<Vec<u8>> {
     Some(frame)
 }
 
+/// See [`ScriptEngine::may_publish`].
+pub fn may_script_publish(command: Command<'_>) -> bool {
+    lock_scripts().may_publish(command)
+}
+
 /// For a script that declares no key but uses one, returns the request that runs it in that slot.
 #[inline]
 pub fn declare_first_key(command: Command<'_>) -> Option<Vec<u8>> {

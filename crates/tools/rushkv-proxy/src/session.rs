@@ -22,8 +22,9 @@ use super::key_counts::{WINDOW_KEY_COUNT, execute_long_count, is_long_count};
 use super::keyspace::Keyspace;
 use super::metrics::ThreadMetrics;
 use super::multi_key::SplitRequest;
+use super::pubsub::Attachment;
 use super::requests::{PIPELINE_TIMEOUT_REASON, Requests};
-use super::scripts::{declare_first_key, expand_script};
+use super::scripts::{declare_first_key, expand_script, may_script_publish};
 use super::transactions::{is_exclusive_transaction, summarize_transaction};
 use super::watches::WatchSession;
 use super::{CommandResult, convert_call_error, write_constant_reply};
@@ -31,6 +32,8 @@ use super::{CommandResult, convert_call_error, write_constant_reply};
 /// What [`Session::dispatch_request`] has done.
 pub enum Dispatch {
     Started,
+    /// Nothing. The request must wait for the earlier replies, and later ones for it.
+    Deferred,
     /// Nothing. The request must be passed to [`Session::execute_exclusive_request`] once the pipeline is empty.
     Exclusive {
         argument_count: usize,
@@ -52,6 +55,8 @@ pub struct Session {
     /// `None` until the connection is authenticated.
     pub(super) client: Option<Client>,
     pub(super) watches: WatchSession,
+    /// Present together with the subscriber of `state`.
+    pub(super) attachment: Option<Rc<Attachment>>,
     pub(super) allows_non_atomic: bool,
     /// The reply to the current request, if the proxy composes it.
     pub(super) reply: Vec<u8>,
@@ -62,6 +67,7 @@ pub struct Session {
 
 impl Drop for Session {
     fn drop(&mut self) {
+        self.end_subscriptions();
         self.backends.remove_login(self.state.id);
     }
 }
@@ -78,6 +84,7 @@ impl Session {
             client: backends.get_default_client(),
             backends,
             watches: WatchSession::default(),
+            attachment: None,
             allows_non_atomic,
             reply: Vec::new(),
             refuses_writes: false,
@@ -135,6 +142,19 @@ impl Session {
                     && let Some(frame) = declare_first_key(command) =>
             {
                 return self.dispatch_request(&frame);
+            }
+            Ok(command)
+                if (command.spec.involves_pubsub || self.attachment.is_some())
+                    && self.state.must_await_pubsub(
+                        command,
+                        !self.requests.is_empty(),
+                        may_script_publish,
+                    ) =>
+            {
+                return Dispatch::Deferred;
+            }
+            Ok(command) if self.state.is_in_subscribed_mode() => {
+                self.handle_command(command, frame).map(drop)
             }
             Ok(command) if self.follows_failure(command) => {
                 self.state.record_refusal();

@@ -4,9 +4,11 @@ use std::cell::RefCell;
 use std::collections::VecDeque;
 use std::io::{self, ErrorKind};
 use std::pin::Pin;
+use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
+use rushkv_pubsub::OutputSink;
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, ReadBuf};
 
 use super::tcp_state::TcpState;
@@ -23,14 +25,33 @@ thread_local! {
     static READ_BUFFER: RefCell<Vec<u8>> = RefCell::new(vec![0; CHUNK_BYTES]);
 }
 
+enum Chunk {
+    Owned(Vec<u8>),
+    /// A message that other connections send too, and the part of its size that they are charged.
+    Shared(Arc<Vec<u8>>, usize),
+}
+
+impl std::ops::Deref for Chunk {
+    type Target = [u8];
+
+    fn deref(&self) -> &[u8] {
+        match self {
+            Self::Owned(bytes) => bytes,
+            Self::Shared(bytes, _) => bytes,
+        }
+    }
+}
+
 /// Replies that have not been sent.
 #[derive(Default)]
 pub struct Output {
-    chunks: VecDeque<Vec<u8>>,
+    chunks: VecDeque<Chunk>,
     /// The length of the prefix of the first chunk that has been sent.
     offset: usize,
     /// The total length of the chunks.
     byte_count: usize,
+    /// The part of `byte_count` that other connections are charged.
+    uncharged_bytes: usize,
     /// The total length of the chunks that have been sent and removed.
     removed_bytes: u64,
     pub unwritten_pops: UnwrittenPops,
@@ -41,6 +62,10 @@ impl Output {
         self.byte_count
     }
 
+    pub fn get_memory_bytes(&self) -> usize {
+        self.byte_count - self.uncharged_bytes
+    }
+
     /// Returns the offset of the next reply among all replies of the connection.
     pub fn get_end_offset(&self) -> u64 {
         self.removed_bytes + self.byte_count as u64
@@ -49,8 +74,10 @@ impl Output {
     pub fn copy_reply(&mut self, reply: &[u8]) {
         self.byte_count += reply.len();
         match self.chunks.back_mut() {
-            Some(chunk) if chunk.len() + reply.len() <= CHUNK_BYTES => chunk.extend_from_slice(reply),
-            _ => self.chunks.push_back(reply.to_vec()),
+            Some(Chunk::Owned(chunk)) if chunk.len() + reply.len() <= CHUNK_BYTES => {
+                chunk.extend_from_slice(reply)
+            }
+            _ => self.chunks.push_back(Chunk::Owned(reply.to_vec())),
         }
     }
 
@@ -59,7 +86,20 @@ impl Output {
             return self.copy_reply(&reply);
         }
         self.byte_count += reply.len();
-        self.chunks.push_back(reply);
+        self.chunks.push_back(Chunk::Owned(reply));
+    }
+}
+
+impl OutputSink for Output {
+    fn copy_bytes(&mut self, bytes: &[u8]) {
+        self.copy_reply(bytes);
+    }
+
+    fn share_bytes(&mut self, bytes: Arc<Vec<u8>>, charged_bytes: usize) {
+        let uncharged_bytes = bytes.len() - charged_bytes;
+        self.byte_count += bytes.len();
+        self.uncharged_bytes += uncharged_bytes;
+        self.chunks.push_back(Chunk::Shared(bytes, uncharged_bytes));
     }
 }
 
@@ -131,7 +171,9 @@ impl<Stream: AsyncRead + AsyncWrite + Unpin> Socket<Stream> {
             if output.offset == chunk.len() {
                 output.removed_bytes += chunk.len() as u64;
                 output.byte_count -= std::mem::take(&mut output.offset);
-                output.chunks.pop_front();
+                if let Some(Chunk::Shared(_, uncharged_bytes)) = output.chunks.pop_front() {
+                    output.uncharged_bytes -= uncharged_bytes;
+                }
             }
         }
         if self.needs_flush && output.chunks.is_empty() {

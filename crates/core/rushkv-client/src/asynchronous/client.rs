@@ -153,6 +153,11 @@ impl Client {
         result.map_err(|(responder, error)| send_response(responder, Err(error))).ok()?
     }
 
+    /// Returns the configuration, including the credentials.
+    pub fn get_config(&self) -> &ClientConfig {
+        &self.driver.config
+    }
+
     /// Returns [`crate::ClientSettings::reply_timeout`].
     pub fn get_default_reply_timeout(&self) -> Option<Duration> {
         self.driver.config.settings.reply_timeout

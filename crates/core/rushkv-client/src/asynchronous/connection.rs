@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use rushkv_resp::{Reply, ReplyFramer, encode_request, parse_reply};
 use rushkv_types::ClusterId;
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
 use super::config::{ClientConfig, Stream};
 use super::race::race_attempts;
@@ -84,7 +84,8 @@ impl Connection {
             })
     }
 
-    pub(super) fn into_stream(self) -> Box<dyn Stream> {
+    /// Returns the byte stream, for a protocol that is not one reply per request.
+    pub fn into_stream(self) -> impl AsyncRead + AsyncWrite + Unpin + Send {
         self.stream
     }
 

@@ -24,6 +24,7 @@ use crate::context::Context;
 use crate::error::{CommandError, Failure, Result, quote_argument, refuse_with};
 use crate::execute::{Abort, Execution, RequestOptions};
 use crate::mutation::MutationBuffer;
+use crate::publications::{CHANNEL_PERMISSION_ERROR, is_channel_permitted};
 use crate::spec::KeyPositions;
 use crate::table::find_command;
 use crate::view::View;
@@ -81,6 +82,13 @@ impl CallPermissions<'_> {
         }
         if command.is_write() && !self.may_write {
             return Err("ERR Write commands are not allowed from read-only scripts.".into());
+        }
+        if !command.iter_channels().all(|channel| is_channel_permitted(self.key_prefixes, channel)) {
+            return Err(CHANNEL_PERMISSION_ERROR.into());
+        }
+        // The server relays a message to a channel of another slot.
+        if command.spec.name == "publish" && self.slot != ScriptSlot::None {
+            return Ok(command);
         }
         for key in command.get_keys() {
             if !is_key_permitted(self.key_prefixes, key) {
@@ -159,8 +167,8 @@ impl Session<'_> {
         inputs: [&[&[u8]]; 2],
         packs_arguments: bool,
     ) -> Result {
-        let (mut reply, mut mutations, options) =
-            (Vec::new(), MutationBuffer::default(), RequestOptions::default());
+        let (mut reply, mut mutations) = (Vec::new(), MutationBuffer::default());
+        let options = RequestOptions { audience: context.options.audience, ..RequestOptions::default() };
         let (view, mut random) = (context.view, Random::new(context.environment.seed));
         interpreter.random.set_seed(random.draw_u64());
         *interpreter.json_settings.lock_settings() = Settings::default();
@@ -181,7 +189,7 @@ impl Session<'_> {
         });
         interpreter.lua.set_memory_limit(0).expect("the interpreter has its own allocator");
         session.into_inner().finish_run(result)?;
-        context.mutations.append_mutations(&mutations);
+        context.mutations.append_mutations(mutations);
         Ok(())
     }
 

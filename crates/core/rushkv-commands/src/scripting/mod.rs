@@ -108,6 +108,16 @@ impl ScriptEngine {
         self.cache.borrow_mut().find_by_digest(digest).map(|script| script.source)
     }
 
+    /// Returns whether the source of the script of `command` names `PUBLISH`, other than as a part of `SPUBLISH`.
+    pub fn may_publish(&self, command: Command<'_>) -> bool {
+        let cached_source =
+            (!command.has_script_source()).then(|| self.find_source(command.arguments[1])).flatten();
+        let source = cached_source.as_deref().unwrap_or(command.arguments[1]);
+        let mut offsets =
+            [b"ublish", b"UBLISH"].into_iter().flat_map(|suffix| memchr::memmem::find_iter(source, suffix));
+        offsets.any(|offset| offset < 2 || !source[offset - 2].eq_ignore_ascii_case(&b's'))
+    }
+
     /// Caches the script of `command` if it is an `EVAL`, so that a later `EVALSHA` finds it even if `command` has not run.
     pub fn remember_script(&self, command: Command<'_>) {
         if let Some(command) = command.get_script_command().filter(Command::has_script_source) {

@@ -6,7 +6,7 @@
 use std::cell::{Cell, OnceCell};
 
 use rushkv_resp::{Protocol, ReplyWriter, encode_request};
-use rushkv_types::{Slot, Version, WallTime, compute_slot};
+use rushkv_types::{FeatureVersion, Slot, Version, WallTime, compute_slot};
 
 use super::{ScriptAccess, ScriptEngine};
 use crate::command::{Command, resolve_command};
@@ -15,6 +15,7 @@ use crate::context::{Context, Environment};
 use crate::error::{Result, SYNTAX_ERROR, fail_with};
 use crate::execute::RequestOptions;
 use crate::mutation::MutationBuffer;
+use crate::publications::Publication;
 use crate::view::{ElementScan, ElementVisitor, Header, Key, Keyspace, Miss, View};
 
 /// A trial runs on an event loop, so it has the work limit of a request there.
@@ -78,7 +79,7 @@ impl View for TrialView {
 }
 
 impl ScriptEngine {
-    /// Returns the frame of the `RKV.INSLOT` for `command`, if that is a script which declares no key, but uses one.
+    /// Returns the frame of the `RKV.INSLOT` for `command`, if that is a script which declares no key, but uses one or a channel.
     pub fn declare_first_key(&self, command: Command<'_>, now: WallTime) -> Option<Vec<u8>> {
         if !command.spec.is_script || command.arguments[2] != b"0" {
             return None;
@@ -91,7 +92,11 @@ impl ScriptEngine {
         let (mut reply, mut mutations) = (Vec::new(), MutationBuffer::default());
         let mut context = Context {
             view: &view,
-            environment: Environment { now, ..Environment::default() },
+            environment: Environment {
+                now,
+                feature_version: FeatureVersion::LATEST,
+                ..Environment::default()
+            },
             options: &options,
             reply: ReplyWriter::new(&mut reply, Protocol::Resp2),
             reply_offset: 0,
@@ -103,7 +108,12 @@ impl ScriptEngine {
         };
         contain_panic(|| context.run_handler(command).ok());
         let name: &[u8] = if command.is_write() { b"RKV.INSLOT" } else { b"RKV.INSLOT_RO" };
-        let (key, mut frame) = (view.first_key.into_inner()?, Vec::new());
+        let first_channel =
+            mutations.take_publications().into_iter().find_map(|publication| match publication {
+                Publication::Message(message) => Some(message.channel.into_vec()),
+                Publication::Event(_) | Publication::Deadline(..) => None,
+            });
+        let (key, mut frame) = (view.first_key.into_inner().or(first_channel)?, Vec::new());
         encode_request(&mut frame, &[&[name, &key, b"RUN"], command.arguments].concat());
         Some(frame)
     }

@@ -20,7 +20,7 @@ pub const UNSUPPORTED_STATEMENTS: &[&str] = &[
     "pcall(redis.call, 'SETRANGE', '{t}a', 9000000, 'v')",
     "redis.call('SETRANGE', '{t}a', 8388607, 'v') redis.call('APPEND', '{t}a', 'v')",
     "redis.call('GEOADD', '{t}a', 1, 2, 'm')",
-    "xpcall(function() redis.call('publish', 'channel', 'v') end, type)",
+    "xpcall(function() redis.call('pubsub', 'numpat') end, type)",
     "redis.call('SCAN', 0)",
     "redis.call('SET', 'other', 1)",
     "redis.call('MEMORY', 'STATS')",

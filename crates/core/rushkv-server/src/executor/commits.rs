@@ -19,6 +19,7 @@ use crate::admin::slow_log::RequestSummary;
 use crate::executor::request::{Operation, Origin, Request, RequestHeader};
 use crate::forwarding::tunnel::is_tunnel;
 use crate::frontend::reply_queue::ReplyBytes;
+use crate::pubsub::releases::PendingPublications;
 use crate::{HashMap, Server, ServerSettings, create_hash_map};
 
 /// A partition whose oldest reply has waited this long for its commit is stalled.
@@ -64,11 +65,14 @@ struct UncommittedReply {
     executed_at: Instant,
     summary: RequestSummary,
     bytes: ReplyBytes,
+    publications: Option<Box<PendingPublications>>,
 }
 
 impl UncommittedReply {
     fn get_memory_bytes(&self) -> usize {
-        size_of::<Self>() + if self.bytes.spilled() { self.bytes.len() } else { 0 }
+        size_of::<Self>()
+            + if self.bytes.spilled() { self.bytes.len() } else { 0 }
+            + self.publications.as_ref().map_or(0, |each| each.memory_bytes)
     }
 
     /// Returns the entry whose outcome this reply shares after a demotion.
@@ -122,6 +126,11 @@ impl UncommittedReplies {
     pub(crate) fn get_reply_count(&self) -> usize {
         self.reply_count
     }
+
+    /// Returns the latest version that a reply of the promoted `partition` waits for.
+    pub(crate) fn find_last_version(&self, partition: PartitionId) -> Option<Version> {
+        Some(self.queues.get(&partition)?.back()?.dependency.get_version())
+    }
 }
 
 impl Server {
@@ -154,6 +163,7 @@ impl Server {
             executed_at: self.now,
             summary: self.summarize_request(request),
             bytes: ReplyBytes::from_slice(reply),
+            publications: None,
         };
         if let Some(connection) = self.clients.modify_connection(reply.origin.connection) {
             connection.uncommitted_reply_bytes += reply.get_memory_bytes();
@@ -176,6 +186,16 @@ impl Server {
                 queue.insert(queue.partition_point(|other| other.dependency.get_version() <= version), reply);
             }
         }
+    }
+
+    /// Adds `publications` to the last reply that waits in `partition`.
+    pub(crate) fn attach_publications(&mut self, partition: PartitionId, publications: PendingPublications) {
+        let reply =
+            self.uncommitted.queues.get_mut(&partition).and_then(VecDeque::back_mut).expect("a reply waits");
+        if let Some(connection) = self.clients.modify_connection(reply.origin.connection) {
+            connection.uncommitted_reply_bytes += publications.memory_bytes;
+        }
+        reply.publications = Some(Box::new(publications));
     }
 
     /// Sends the replies that wait for versions up to `version`.
@@ -348,6 +368,10 @@ impl Server {
         self.waiting.remove_uncommitted_reply(reply.origin, partition);
         self.log_committed_request(reply.origin.connection, &reply.summary);
         let is_withheld = reply.pop_source.is_some() && self.withhold_items(host, partition, reply, outcome);
+        let hold =
+            (reply.publications.as_ref().filter(|_| outcome == WriteOutcome::Committed)).and_then(|each| {
+                self.release_publications(host, partition, reply.dependency.get_version(), each)
+            });
         let Some(connection) = self.clients.modify_connection(reply.origin.connection) else { return };
         connection.uncommitted_reply_bytes -= reply.get_memory_bytes();
         connection.stalled_reply_bytes -= if reply.is_stalled { reply.get_memory_bytes() } else { 0 };
@@ -360,6 +384,9 @@ impl Server {
                     reply.origin,
                     "UNCERTAIN the input ended during the pop, so its items are being put back",
                 )
+            }
+            WriteOutcome::Committed if let Some(hold) = hold => {
+                self.hold_reply(hold, reply.origin, reply.reported_version, &reply.bytes)
             }
             WriteOutcome::Committed => {
                 self.send_reply(host, reply.origin, reply.reported_version, &reply.bytes)

@@ -405,6 +405,7 @@ impl Server {
                     buffer: original.buffer,
                     full_disk_error: full_disk_error.as_deref(),
                     has_lost_watch: verdict.has_lost_watch,
+                    audience: self.pubsub.get_audience(),
                 },
                 ..request
             };
@@ -420,6 +421,7 @@ impl Server {
                     self.counters.writes += 1;
                     self.waiting.wake_blocked_requests(header.slot, body, payload, self.now);
                     self.await_own_entry(original, entry, reply);
+                    self.defer_publications(partition);
                     return None;
                 }
                 // The read met a key that has expired, and must log its deletion.
@@ -429,10 +431,25 @@ impl Server {
                 }
             }
         };
-        match self.confirm_read(host, header) {
-            _ if reply.is_empty() => Some(self.block_request(original)),
-            false => Some(Wait::Confirmation(partition)),
-            true => self.deliver_read(host, original, commit_dependency.max(verdict.record_version), reply),
+        self.finish_unlogged_request(host, original, commit_dependency.max(verdict.record_version), reply)
+    }
+
+    /// Answers a `request` that has executed and logged nothing, or returns the reason to wait.
+    #[inline]
+    fn finish_unlogged_request(
+        &mut self,
+        host: &mut dyn Host,
+        request: &Request<'_>,
+        commit_dependency: Option<Version>,
+        reply: &mut Vec<u8>,
+    ) -> Option<Wait> {
+        match self.confirm_read(host, &request.header) {
+            _ if reply.is_empty() => Some(self.block_request(request)),
+            false => Some(Wait::Confirmation(request.header.partition)),
+            true if self.store.has_publications() => {
+                self.finish_publishing_request(host, request, commit_dependency, reply)
+            }
+            true => self.deliver_read(host, request, commit_dependency, reply),
         }
     }
 
@@ -612,8 +629,11 @@ impl Server {
         }
         let Some(next_version) = self.get_next_version(partition) else { return };
         let call = Call { next_version: Some(next_version), ..self.create_call(partition) };
-        if let Some(payload) = self.store.delete_expired_keys(call) {
+        if let Some(payload) =
+            self.store.delete_expired_keys(call, self.pubsub.get_audience().receives_events)
+        {
             self.replicator.append_entry(partition, payload);
+            self.defer_sweep_events(partition, next_version);
         }
     }
 }

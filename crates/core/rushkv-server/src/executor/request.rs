@@ -27,6 +27,10 @@ pub(crate) enum Destination {
     Reserved(ReplyIndex),
     /// The return with this id. See [`crate::compat::undelivered_items`].
     Return(u64),
+    /// The relay of published messages to the channels of this slot.
+    Relay(Slot),
+    /// The timely deletion of an expired key.
+    Expiry,
     /// A native reply frame.
     Tag(Tag),
     /// The connection's [`crate::executor::tasks::Task`].
@@ -80,7 +84,14 @@ impl Origin {
     /// Returns whether the request must take effect after the earlier ones of its connection and partition.
     #[inline]
     pub(crate) fn is_ordered(self) -> bool {
-        !matches!(self.destination, Destination::Tag(_) | Destination::Return(_) | Destination::Peer(_))
+        !matches!(
+            self.destination,
+            Destination::Tag(_)
+                | Destination::Return(_)
+                | Destination::Relay(_)
+                | Destination::Expiry
+                | Destination::Peer(_)
+        )
     }
 }
 

@@ -11,6 +11,7 @@
 //! | `sessions` | Executes the forwarded requests in order and exactly once, with the native client |
 //! | `transactions` | The form in which a transaction is forwarded |
 //! | `tunnel` | The connections of that client, as byte streams over frames |
+//! | `hub_tunnels` | The same for the links of the server's pub/sub hub |
 //! | `barrier` | Keeps a direct request behind the requests that its client has sent to the former primary |
 //! | `holds` | Keeps a forwarded write from taking effect after a command that follows its `UNCERTAIN` |
 //!
@@ -18,6 +19,7 @@
 
 mod barrier;
 mod holds;
+mod hub_tunnels;
 pub(crate) mod pipelines;
 mod policy;
 mod run_ends;
@@ -152,7 +154,9 @@ impl Server {
                 self.handle_tunnel_input(host, sender, id, message)
             }
             Message::Tunnel { id, receiver: TunnelEnd::Client, message } => {
-                self.handle_tunnel_output(host, sender, id, message)
+                if let Some(message) = self.handle_hub_output(host, id, message) {
+                    self.handle_tunnel_output(host, sender, id, message)
+                }
             }
             Message::Flush { id, partition } => self.handle_flush(host, sender, id, partition),
             Message::FlushReply { id, partition, is_complete } => {
@@ -164,6 +168,7 @@ impl Server {
     /// Stops waiting for the server with the peer `address`, whose connection was refused or reset.
     pub(crate) fn forget_forwarding_peer(&mut self, host: &mut dyn Host, address: &str) {
         self.forwarding.barriers.remove_forwarder(address);
+        self.close_hub_tunnel(host, address);
         self.forwarding.sessions.close_tunnels(host, address, self.now);
     }
 

@@ -154,6 +154,7 @@ impl Server {
         let RequestHeader { origin, partition, slot, .. } = request.header;
         let is_forwarded = match origin.pipeline_position {
             Some(position) => self.should_forward(host, request, position),
+            None if matches!(origin.destination, Destination::Relay(_)) => true,
             // No client would repeat the return of popped items.
             None => matches!(origin.destination, Destination::Return(_)) && self.can_return_items(partition),
         };
@@ -188,6 +189,10 @@ impl Server {
         }
         if self.has_stopped_forwarding(origin) {
             return position.continues_written_pipeline(self.get_retry_style(origin));
+        }
+        // Libraries send it to any server, so a new slot map would not help.
+        if matches!(request.commands, [command] if command.spec.name == "publish") {
+            return true;
         }
         let load = self.forwarding.sessions.find_slot_load(origin.connection, slot);
         let observed_count =

@@ -141,15 +141,15 @@ impl UserClient {
 }
 
 /// The [`Transport`] of one client during one turn.
-struct TunnelTransport<'a> {
-    host: &'a mut dyn Host,
-    map: &'a ClusterMap,
-    header: &'a [u8],
-    user: &'a Principal,
-    random: &'a mut Random,
-    tunnels: &'a mut BTreeMap<ConnectionId, Tunnel>,
+pub(super) struct TunnelTransport<'a> {
+    pub host: &'a mut dyn Host,
+    pub map: &'a ClusterMap,
+    pub header: &'a [u8],
+    pub user: &'a Principal,
+    pub random: &'a mut Random,
+    pub tunnels: &'a mut BTreeMap<ConnectionId, Tunnel>,
     /// The connections to addresses that the map lacks.
-    refused_connections: Vec<ConnectionId>,
+    pub refused_connections: Vec<ConnectionId>,
 }
 
 impl Transport for TunnelTransport<'_> {

@@ -79,7 +79,7 @@ pub(crate) struct Tunnel {
     received_bytes: u64,
     /// The part of `received_bytes` that has been reported as consumed.
     reported_bytes: u64,
-    is_paused: bool,
+    pub(super) is_paused: bool,
 }
 
 impl Tunnel {

@@ -77,6 +77,8 @@ pub(crate) struct Clients {
     pub large_output_duration: Duration,
     /// Whether a connection closed while it had parked requests.
     pub has_abandoned_requests: bool,
+    /// The links and subscribers that have closed since the last turn of pub/sub.
+    pub closed_pubsub_connections: Vec<(ConnectionId, Option<rushkv_pubsub::SubscriberId>)>,
 }
 
 impl Clients {
@@ -107,6 +109,7 @@ impl Clients {
             output_bytes: 0,
             large_output_duration: Duration::ZERO,
             has_abandoned_requests: false,
+            closed_pubsub_connections: Vec::new(),
         }
     }
 
@@ -205,6 +208,10 @@ impl Clients {
         let Some(connection) = self.connections.remove(&id) else { return };
         self.memory = self.memory.replace_charge(connection.charged_bytes, 0);
         self.has_abandoned_requests |= connection.parked_count > 0;
+        if connection.link_bytes.is_some() || connection.session.subscriber.is_some() {
+            self.closed_pubsub_connections
+                .push((id, connection.session.subscriber.map(|subscriber| subscriber.id)));
+        }
         self.subscribers.remove(&id);
         self.paused.remove(&id);
         if let Some(time) = connection.unauthenticated_since {

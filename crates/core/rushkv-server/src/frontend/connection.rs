@@ -14,7 +14,7 @@ use crate::executor::tasks::Task;
 use crate::forwarding::pipelines::Pipelines;
 use crate::forwarding::tunnel::Tunnel;
 use crate::frontend::clients::LARGE_TRANSFER_BYTES;
-use crate::frontend::reply_queue::ReplyQueue;
+use crate::frontend::reply_queue::{ReplyIndex, ReplyQueue};
 use crate::frontend::transaction::WatchState;
 
 /// The size of parked requests at which a connection gets backpressure.
@@ -139,6 +139,10 @@ pub(crate) struct Connection {
     pub is_dirty: bool,
     /// The connection's share of the total memory, as of its last flush.
     pub charged_bytes: usize,
+    /// Held while the pub/sub hub has replies for the connection.
+    pub hub_reservation: Option<ReplyIndex>,
+    /// The memory of the registered topics, if the connection is the link of a hub.
+    pub link_bytes: Option<usize>,
     pub pops: PopState,
     pub resend_risk: ResendRisk,
     pub reply_times: ReplyTimes,
@@ -203,6 +207,7 @@ impl Connection {
         self.input.len().max(if self.admission == Admission::Granted { MAX_VALUE_BYTES } else { 0 })
             + self.output.get_memory_bytes()
             + self.parked_bytes
+            + self.link_bytes.unwrap_or(0)
             + self.pipelines.get_memory_bytes()
             + self.uncommitted_reply_bytes
             + self.held_reply_bytes

@@ -264,6 +264,8 @@ impl Server {
             Barrier::FirstMap
         } else if caller.has_unanswered_requests
             && (needs_earlier_replies(command) || (command.get_pop_source().is_some() && !caller.is_queuing))
+            || (command.spec.involves_pubsub || caller.is_subscriber)
+                && self.must_await_pubsub(caller.id, command)
         {
             Barrier::EarlierReplies
         } else {
@@ -284,7 +286,8 @@ impl Server {
         self.check_command(caller.identity, command)?;
         let slot = command.compute_slot()?;
         let is_keyless = slot.is_none() && command.get_script_command().is_none();
-        if caller.is_queuing || is_keyless || !command.spec.is_executable() {
+        let is_subscribed_mode = caller.is_subscriber && caller.protocol == Protocol::Resp2;
+        if caller.is_queuing || is_subscribed_mode || is_keyless || !command.spec.is_executable() {
             self.run_local_command(host, caller, command, frame);
             return Ok(());
         }
@@ -457,6 +460,7 @@ pub(crate) struct Caller {
     /// Whether the connection is between MULTI and EXEC.
     pub is_queuing: bool,
     pub has_unanswered_requests: bool,
+    pub is_subscriber: bool,
 }
 
 impl Caller {
@@ -468,6 +472,7 @@ impl Caller {
             protocol: connection.session.protocol,
             is_queuing: connection.session.is_queuing(),
             has_unanswered_requests: connection.output.get_reservation_count() > 0,
+            is_subscriber: connection.session.subscriber.is_some(),
         }
     }
 }

@@ -1,6 +1,7 @@
 //! The checks of a connection's identity against commands and keys.
 
 use rushkv_commands::Command;
+use rushkv_commands::publications::{CHANNEL_PERMISSION_ERROR, is_channel_permitted};
 use rushkv_session::{NOT_AUTHENTICATED_ERROR, needs_authentication};
 use rushkv_types::driver::ConnectionId;
 
@@ -61,6 +62,11 @@ impl Server {
         }
     }
 
+    /// Returns the prefixes of the keys and channels that the authenticated `identity` may use. None permit all.
+    pub(crate) fn get_key_prefixes(&self, identity: Identity) -> &[String] {
+        self.get_user(identity).ok().flatten().map_or(&[], |user| &user.key_prefixes)
+    }
+
     /// Returns whether the user of the connection `id` has key prefixes.
     pub(crate) fn has_key_prefixes(&self, id: ConnectionId) -> bool {
         matches!(self.get_user(self.get_identity(id)), Ok(Some(user)) if !user.key_prefixes.is_empty())
@@ -78,6 +84,12 @@ impl Server {
             _ => UserRole::ReadOnly,
         };
         self.check_role(identity, role, command.spec.name)?;
+        if !command
+            .iter_channels()
+            .all(|channel| is_channel_permitted(self.get_key_prefixes(identity), channel))
+        {
+            return Err(CHANNEL_PERMISSION_ERROR.into());
+        }
         command.get_keys().iter().try_for_each(|key| self.check_key(identity, key))
     }
 }

@@ -33,6 +33,8 @@ impl Server {
             }
             Destination::Peer(request_id) => self.answer_forwarded_scan(host, request_id, reply),
             Destination::Return(id) => self.finish_item_return(host, id, reply),
+            Destination::Relay(slot) => self.finish_relay(host, slot, reply),
+            Destination::Expiry => self.pubsub.expiry_timers.pending_count -= 1,
             Destination::Task => self.handle_task_reply(host, origin.connection, reply),
         }
     }

@@ -19,7 +19,7 @@ struct Reservation {
 
 struct SealedBuffer {
     bytes: Arc<Vec<u8>>,
-    /// The length of `bytes`, or 0 if other connections share them.
+    /// The length of `bytes`, or less if other connections share them.
     charged_bytes: usize,
 }
 
@@ -104,6 +104,11 @@ impl ReplyQueue {
     pub(crate) fn share_reply(&mut self, reply: Arc<Vec<u8>>) {
         assert!(self.reservations.is_empty(), "a shared reply would pass a reservation");
         self.append_sealed(SealedBuffer { charged_bytes: 0, bytes: reply });
+    }
+
+    /// Like [`Self::adopt_reply`], for `bytes` that other connections send too. This one is charged `charged_bytes`.
+    pub(crate) fn share_bytes(&mut self, bytes: Arc<Vec<u8>>, charged_bytes: usize) {
+        self.append_sealed(SealedBuffer { charged_bytes, bytes });
     }
 
     fn append_sealed(&mut self, reply: SealedBuffer) {

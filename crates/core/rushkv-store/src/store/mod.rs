@@ -18,6 +18,8 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
+use rushkv_commands::notifications::Event;
+use rushkv_commands::publications::Publication;
 use rushkv_commands::{Environment, MutationBuffer, Request};
 use rushkv_types::{JobProgress, PartitionId, Random, Version, WallTime};
 
@@ -66,6 +68,8 @@ pub struct Store {
     last_fragment: Vec<u8>,
     mutations: MutationBuffer,
     reply_version: Version,
+    /// Those of the last reply or sweep.
+    publications: Vec<Publication>,
     workspace: Workspace,
     statistics: StoreStatistics,
     /// The number of partitions that have unpersisted writes.
@@ -120,6 +124,7 @@ impl Store {
             last_fragment: Vec::new(),
             mutations: MutationBuffer::default(),
             reply_version: Version::NONE,
+            publications: Vec::new(),
             statistics: StoreStatistics::default(),
             dirty_partition_count: 0,
             eviction: maintenance::EvictionState::default(),
@@ -178,7 +183,7 @@ impl Store {
                 self.mutations = MutationBuffer::default();
                 return self.offload_request(call, request, seed);
             }
-            self.reply_version = outcome.version;
+            (self.reply_version, self.publications) = (outcome.version, self.mutations.take_publications());
             if !self.mutations.is_empty() && !sees_pending {
                 reply.truncate(reply_length);
                 sees_pending = true;
@@ -253,6 +258,17 @@ impl Store {
         self.reply_version
     }
 
+    /// Returns whether the last reply of [`Self::execute_request`], or the last [`Self::delete_expired_keys`], has publications.
+    #[inline]
+    pub fn has_publications(&self) -> bool {
+        !self.publications.is_empty()
+    }
+
+    /// Removes and returns those publications.
+    pub fn take_publications(&mut self) -> Vec<Publication> {
+        std::mem::take(&mut self.publications)
+    }
+
     /// Returns whether [`Self::delete_expired_keys`] has not been called since a [`StoreEvent::KeysExpired`].
     pub fn has_expired_keys(&self, id: PartitionId) -> bool {
         let partition = self.partitions.get(id.to_index()).and_then(Option::as_ref);
@@ -261,7 +277,8 @@ impl Store {
 
     /// Deletes the keys and fields that [`StoreEvent::KeysExpired`] announced, unless they have been written meanwhile.
     /// Returns a payload that the caller must append at [`Call::next_version`].
-    pub fn delete_expired_keys(&mut self, call: Call) -> Option<&[u8]> {
+    pub fn delete_expired_keys(&mut self, call: Call, lists_events: bool) -> Option<&[u8]> {
+        self.publications.clear();
         let partition = self.partitions.get_mut(call.partition.to_index())?.as_mut()?;
         let expired_keys = std::mem::take(&mut partition.expired_keys);
         let version = call
@@ -273,14 +290,17 @@ impl Store {
         for expired_key in &expired_keys {
             let key = expired_key.get_key();
             let Some(header) = partition.cache.find_pending_header(key) else { continue };
+            let is_notified = lists_events && key.keyspace == rushkv_commands::Keyspace::User;
             if header.is_expired(now) {
                 self.mutations.push_key_deletion(key, &header);
                 self.statistics.swept_key_count += 1;
+                self.publications.extend(is_notified.then(|| Event::create_expiry(key.name)));
             } else if let Some(purge) = &expired_key.purge
                 && header.version == expired_key.version
                 && purge.get_time() <= now
             {
                 purge.push_mutations(key, header, write_version, &mut self.mutations);
+                self.publications.extend(is_notified.then(|| Event::create_field_expiry(key.name)));
             }
         }
         let is_large = is_large_write(&self.mutations, self.settings.max_inline_work);

@@ -14,6 +14,7 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
+use rushkv_commands::publications::Publication;
 use rushkv_commands::{Environment, MutationBuffer, OwnedRequest, Request};
 use rushkv_types::driver::{Host, JobLane};
 use rushkv_types::storage::{Engine, StorageResult};
@@ -77,6 +78,7 @@ pub(super) struct RequestResult {
 pub(crate) struct Execution {
     reply: Vec<u8>,
     reply_version: Version,
+    publications: Vec<Publication>,
     is_time_doubtful: bool,
     /// The newest pending write that the request read, or 0.
     dependency: Version,
@@ -92,6 +94,7 @@ impl Execution {
     /// Returns the execution of a `write` without a reply, which follows `written_version` and ends at `last_version`.
     pub fn from_write(written_version: Version, last_version: Version, write: PreparedWrite) -> Self {
         Self {
+            publications: Vec::new(),
             reply: Vec::new(),
             reply_version: Version::NONE,
             is_time_doubtful: false,
@@ -198,6 +201,7 @@ impl OffloadedRequest {
         Ok(Some(Execution {
             reply,
             reply_version,
+            publications: mutations.take_publications(),
             is_time_doubtful: outcome.is_time_doubtful,
             dependency,
             written_version,
@@ -399,7 +403,7 @@ impl Store {
         } else {
             reply.extend_from_slice(&execution.reply);
         }
-        self.reply_version = execution.reply_version;
+        (self.reply_version, self.publications) = (execution.reply_version, execution.publications);
         if let Some((version, write)) = execution.write {
             let fragment_count = self.settings.fragment_count;
             self.last_fragment = encode_fragment(&write.payload, fragment_count - 1, fragment_count);

@@ -332,7 +332,9 @@ impl Simulation {
 
     fn check_sweep(&mut self) {
         let call = self.harness.build_call(None);
-        let Some(bytes) = self.harness.store.delete_expired_keys(call).map(<[u8]>::to_vec) else { return };
+        let Some(bytes) = self.harness.store.delete_expired_keys(call, false).map(<[u8]>::to_vec) else {
+            return;
+        };
         let payload = Payload::decode_payload(&bytes).unwrap();
         for key in payload.iter_mutations().map(|mutation| mutation.unwrap().key) {
             let header = self.models.last().unwrap().get_header(key).unwrap();

@@ -305,7 +305,7 @@ fn the_sweep_deletes_expired_keys_that_nobody_reads() {
     for _ in 0..20 {
         if !harness.run_turn().is_empty() {
             let call = harness.build_call(None);
-            harness.log.extend(harness.store.delete_expired_keys(call).map(<[u8]>::to_vec));
+            harness.log.extend(harness.store.delete_expired_keys(call, false).map(<[u8]>::to_vec));
         }
     }
     harness.run_checkpoint();
@@ -329,7 +329,7 @@ fn the_sweep_deletes_expired_fields_that_nobody_reads() {
     for turn_index in 1..=200 {
         harness.run_turn();
         let call = harness.build_call(None);
-        harness.log.extend(harness.store.delete_expired_keys(call).map(<[u8]>::to_vec));
+        harness.log.extend(harness.store.delete_expired_keys(call, false).map(<[u8]>::to_vec));
         if turn_index % 20 == 0 {
             harness.run_checkpoint();
         }
@@ -378,7 +378,7 @@ fn check_sweep_duration(key_count: u64, small_count: u32, turn_count: usize) {
     for _ in 0..turn_count {
         harness.run_turn();
         let call = harness.build_call(None);
-        harness.log.extend(harness.store.delete_expired_keys(call).map(<[u8]>::to_vec));
+        harness.log.extend(harness.store.delete_expired_keys(call, false).map(<[u8]>::to_vec));
     }
     harness.run_checkpoint();
     assert_eq!(harness.store.get_key_count(PARTITION), Some(key_count / 100 * 99));

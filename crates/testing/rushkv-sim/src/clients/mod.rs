@@ -11,6 +11,7 @@ mod native;
 mod open_loop;
 mod operator;
 mod polling;
+mod pubsub;
 mod stock;
 mod window;
 
@@ -21,6 +22,7 @@ use native::NativeClient;
 pub use open_loop::{OpenLoopLoad, WindowId};
 pub use operator::Operator;
 pub use polling::Polling;
+pub use pubsub::PubSubLoad;
 use rushkv_check::history::{GeneratorSettings, History, Outcome, Reply, Request, RequestGenerator};
 use rushkv_client::ClientSettings;
 use rushkv_types::driver::ConnectionId;

@@ -57,6 +57,14 @@ impl<Token> NativeClient<Token> {
         world.clocks[self.endpoint].read_monotonic(world.now)
     }
 
+    pub fn has_connection(&self, connection: ConnectionId) -> bool {
+        self.links.core_ids.contains_key(&connection)
+    }
+
+    pub fn list_connections(&self) -> Vec<ConnectionId> {
+        self.links.core_ids.keys().copied().collect()
+    }
+
     pub fn submit_call(
         &mut self,
         world: &World,

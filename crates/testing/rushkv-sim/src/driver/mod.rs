@@ -165,6 +165,8 @@ pub enum Step {
     Stream(Endpoint, ConnectionId, StreamEvent),
     /// A timer of a client expired.
     ClientTimer(Endpoint),
+    /// The timer of the publishers and subscribers expired.
+    PubSubTimer,
     /// A timer of the fault injector expired. The value is its token.
     FaultTimer(usize),
 }

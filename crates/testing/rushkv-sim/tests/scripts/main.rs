@@ -35,6 +35,7 @@ mod networks;
 mod overload;
 mod placement_groups;
 mod probes;
+mod pubsub;
 mod reconciliation;
 mod reply_timeouts;
 mod restart;

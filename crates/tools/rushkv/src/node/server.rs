@@ -89,6 +89,9 @@ struct TuningOptions {
     /// the timeout after which their libraries send a request again. At least 500 [default: 1500].
     #[arg(long, value_name = "MILLISECONDS", value_parser = clap::value_parser!(u32).range(1..))]
     reply_timeout: Option<u32>,
+    /// The keyspace notifications that the subscribers of this server receive, such as `Kx` [default: none].
+    #[arg(long, value_name = "FLAGS")]
+    notify_keyspace_events: Option<String>,
     /// The lower bound of the adaptive timeout after which a late backup is evicted or a silent primary is replaced.
     #[arg(long, value_name = "MILLISECONDS")]
     min_eviction_timeout: Option<u32>,
@@ -145,6 +148,10 @@ impl TuningOptions {
             settings.store.max_inline_loads = MAX_INLINE_LOADS;
         }
         settings.max_connections = self.max_clients.map_or(settings.max_connections, NonZero::get);
+        if let Some(flags) = &self.notify_keyspace_events {
+            settings.event_flags =
+                flags.parse().map_err(|error| anyhow::anyhow!("notify-keyspace-events: {error}"))?;
+        }
         let replication = &mut settings.replication;
         for (option, setting) in [
             (self.late_write_timeout, &mut settings.late_write_timeout),

@@ -11,6 +11,7 @@ mod lost_watches;
 mod mock_server;
 mod permissions;
 mod pipelines;
+mod pubsub;
 mod reply_timeouts;
 mod resources;
 mod restricted_scans;
@@ -68,7 +69,7 @@ fn commands_behave_as_on_a_standalone_server() {
         ("MSET a 3 b 4", "-CROSSSLOT"),
         ("RENAME a b", "-CROSSSLOT"),
         ("DEL a b a missing", "2"),
-        ("SUBSCRIBE channel", "-ERR"),
+        ("MONITOR", "-ERR"),
         (r#"EVAL "return redis.error_reply('EXPIRED token')" 0"#, "-EXPIRED token"),
         (r#"EVAL "return {1}" 0"#, "[1]"),
     ]);

@@ -71,6 +71,12 @@ fn authenticate_caller(
         server.counters.authentication_failures += 1;
         return Err("WRONGPASS invalid username-password pair or user is disabled.".into());
     };
+    let connection = server.get_caller(call);
+    if (connection.session.subscriber.is_some() || connection.link_bytes.is_some())
+        && connection.identity != Identity::User(user_index)
+    {
+        return Err(rushkv_session::USER_CHANGE_ERROR.into());
+    }
     server.clients.set_identity(call.connection, Identity::User(user_index), server.now);
     Ok(())
 }

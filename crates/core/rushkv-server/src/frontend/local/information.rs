@@ -17,6 +17,7 @@ pub(super) fn describe_endpoint(settings: &ServerSettings) -> Endpoint<'_> {
         zone: Some(&settings.replication.info.zone),
         max_connections: settings.max_connections,
         client_buffer_bytes: settings.client_buffer_bytes,
+        event_flags: settings.event_flags,
     }
 }
 

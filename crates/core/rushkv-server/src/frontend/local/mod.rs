@@ -43,6 +43,7 @@ fn find_handler(name: &str) -> Option<Handler> {
         "rkv.admin" => cluster::run_admin,
         "rkv.verify" => cluster::run_verify,
         "rkv.changes" => crate::retention::feed::run_changes,
+        "rkv.link" => crate::pubsub::run_link,
         "rkv.export" => exports::run_export,
         "rkv.partition" => cluster::run_partition_command,
         "script" => crate::frontend::scripts::run_script,
@@ -64,7 +65,8 @@ fn is_slot_map_request(command: Command<'_>) -> bool {
 /// Returns whether the reply of `command` depends on the cluster map.
 pub(crate) fn needs_map(command: Command<'_>) -> bool {
     is_keyspace_command(command)
-        || matches!(command.spec.name, "cluster" | "rkv.native")
+        || matches!(command.spec.name, "cluster" | "rkv.native" | "rkv.link")
+        || command.spec.involves_pubsub && !command.spec.is_executable() && command.spec.name != "exec"
         || !command.get_keys().is_empty()
 }
 
@@ -115,9 +117,19 @@ impl Server {
             Action::Watch(keys) => transaction::run_watch(self, call, keys)?,
             Action::Login(login) => client::run_login(self, call, login)?,
             Action::Reset => {
+                self.end_subscriptions(call.connection);
                 self.clients.set_identity(call.connection, self.get_initial_identity(), self.now)
             }
-            Action::Close => self.get_caller(call).barrier = Barrier::Closing,
+            Action::Close => {
+                self.end_subscriptions(call.connection);
+                self.get_caller(call).barrier = Barrier::Closing
+            }
+            Action::PubSub(command) => crate::pubsub::run_hub_command(self, call, command)?,
+            Action::SetEventFlags(event_flags) => {
+                self.check_role(call.caller.identity, crate::UserRole::Admin, "config|set")?;
+                self.settings.event_flags = event_flags;
+                call.writer.write_ok();
+            }
             Action::PermitBackupReads => cluster::restrict_backup_reads(&mut self.get_caller(call).session),
             Action::DescribeClient => {
                 call.writer.write_verbatim(client::format_clients(self, |id| id == call.connection))

@@ -1,0 +1,184 @@
+//! The clients that subscribe at this server. Its hub reaches all servers through tunnels, including this one.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+
+use rushkv_commands::Command;
+use rushkv_commands::publications::CHANNEL_PERMISSION_ERROR;
+use rushkv_pubsub::{Hub, HubCommand, OutputSink, Query, SubscriberId, Topic};
+use rushkv_types::driver::{ConnectionId, Host};
+use rushkv_types::{Duration, Instant};
+
+use crate::Server;
+use crate::forwarding::tunnel::{Tunnel, is_tunnel};
+use crate::frontend::local::{CommandResult, Invocation};
+use crate::frontend::reply_queue::ReplyQueue;
+
+/// The time after its last subscriber for which the hub keeps its links.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
+/// The bounds of the output of one turn. Each connection takes a system call.
+const CONNECTIONS_PER_TURN: usize = 256;
+const OUTPUT_BYTES_PER_TURN: usize = 1 << 20;
+/// The output that one connection takes at a time, with and without spare memory. It is a copy, which a stalled client keeps.
+const BATCH_BYTES: usize = 512 << 10;
+const LOW_MEMORY_BATCH_BYTES: usize = 4 << 10;
+
+/// The hub of a server.
+pub(crate) struct LocalHub {
+    pub hub: Hub,
+    /// The links of `hub`.
+    pub tunnels: BTreeMap<ConnectionId, Tunnel>,
+    /// The connections that have further output in the hub, and those among them whose sockets are full.
+    unfinished: VecDeque<ConnectionId>,
+    blocked: BTreeSet<ConnectionId>,
+    last_used_at: Instant,
+}
+
+impl LocalHub {
+    pub(super) fn remove_subscriber(&mut self, id: ConnectionId, subscriber: SubscriberId) {
+        self.hub.remove_subscriber(subscriber);
+        self.blocked.remove(&id);
+    }
+}
+
+/// A push may pass the replies that are not ready.
+impl OutputSink for ReplyQueue {
+    #[inline]
+    fn copy_bytes(&mut self, bytes: &[u8]) {
+        self.get_unordered_buffer().extend_from_slice(bytes);
+    }
+
+    fn share_bytes(&mut self, bytes: Arc<Vec<u8>>, charged_bytes: usize) {
+        ReplyQueue::share_bytes(self, bytes, charged_bytes);
+    }
+}
+
+/// Runs a command that subscribes or unsubscribes, or `PUBSUB`.
+pub(crate) fn run_hub_command(
+    server: &mut Server,
+    call: &mut Invocation<'_>,
+    command: HubCommand,
+) -> CommandResult {
+    server.check_pubsub()?;
+    match &command {
+        HubCommand::Query(query) => {
+            write_query_reply(server, call, query);
+            return Ok(());
+        }
+        HubCommand::Subscribe(kind, names) => {
+            let key_prefixes = server.get_key_prefixes(call.caller.identity);
+            if !names.iter().all(|name| kind.is_permitted(key_prefixes, name)) {
+                return Err(CHANNEL_PERMISSION_ERROR.into());
+            }
+        }
+        HubCommand::Unsubscribe(..) | HubCommand::UnsubscribeAll(_) => {}
+    }
+    let local_hub = server.pubsub.local_hub.get_or_insert_with(|| {
+        let own_address = &server.settings.replication.info.client_address;
+        Box::new(LocalHub {
+            hub: Hub::new([own_address], server.settings.client_buffer_bytes / 2),
+            tunnels: BTreeMap::new(),
+            unfinished: VecDeque::new(),
+            blocked: BTreeSet::new(),
+            last_used_at: server.now,
+        })
+    });
+    let connection = server.clients.modify_connection(call.connection).expect("the caller is connected");
+    connection.session.push_hub_command(&mut local_hub.hub, command, server.now);
+    // The reservation makes the connection wait for the hub as for any unanswered request.
+    connection.hub_reservation.get_or_insert_with(|| connection.output.reserve_reply());
+    Ok(())
+}
+
+/// Cluster libraries add up the replies of all nodes. So a server reports its own clients, and those of proxies for the topics that it leads.
+fn write_query_reply(server: &Server, call: &mut Invocation<'_>, query: &Query) {
+    let (key_prefixes, mut answers) = (server.get_key_prefixes(call.caller.identity), Vec::new());
+    if !call.host.is_replica_port(call.connection) {
+        let is_selected =
+            |topic: &Topic, id| !is_tunnel(id) && topic.kind.is_permitted(key_prefixes, &topic.name);
+        answers.push(server.search_registry(query, true, is_selected));
+        answers
+            .extend(server.pubsub.local_hub.iter().map(|local| local.hub.answer_query(query, key_prefixes)));
+    }
+    query.write_reply(answers, &mut call.writer);
+}
+
+impl Server {
+    /// See [`rushkv_session::Session::must_await_pubsub`].
+    pub(crate) fn must_await_pubsub(&mut self, id: ConnectionId, command: Command<'_>) -> bool {
+        let connection = self.clients.modify_connection(id).expect("the caller is connected");
+        let has_unanswered_requests =
+            connection.output.get_reservation_count() > usize::from(connection.hub_reservation.is_some());
+        connection
+            .session
+            .must_await_pubsub(command, has_unanswered_requests, |script| self.scripts.may_publish(script))
+    }
+
+    /// Ends the subscriptions of the connection `id`, which has no unanswered command.
+    pub(crate) fn end_subscriptions(&mut self, id: ConnectionId) {
+        if let Some((local_hub, connection)) =
+            self.pubsub.local_hub.as_mut().zip(self.clients.modify_connection(id))
+        {
+            connection.session.leave_hub(&mut local_hub.hub);
+        }
+    }
+
+    /// Runs the hub, moves its output to the connections, and returns the time by which it must be called again.
+    pub(super) fn advance_local_hub(&mut self, host: &mut dyn Host) -> Instant {
+        let Some(mut local_hub) = self.pubsub.local_hub.take() else { return Instant::NEVER };
+        if local_hub.hub.get_subscriber_count() > 0 {
+            local_hub.last_used_at = self.now;
+        } else if self.now - local_hub.last_used_at >= IDLE_TIMEOUT {
+            local_hub.tunnels.values().for_each(|tunnel| tunnel.close_tunnel(host));
+            return Instant::NEVER;
+        }
+        local_hub.hub.set_event_flags(self.settings.event_flags);
+        let deadline = self.advance_hub_tunnels(host, &mut local_hub);
+        while let Some(id) = local_hub.hub.pop_evicted() {
+            host.count_event("server_subscriber_evicted");
+            self.clients.close_connection(host, id);
+        }
+        let has_more_output = self.move_hub_output(&mut local_hub);
+        self.pubsub.local_hub = Some(local_hub);
+        if has_more_output { self.now } else { deadline }
+    }
+
+    /// Returns whether more output could be moved at once.
+    fn move_hub_output(&mut self, LocalHub { hub, unfinished, blocked, .. }: &mut LocalHub) -> bool {
+        if !blocked.is_empty() {
+            unfinished.extend(self.clients.get_modified_connections().iter().filter(|id| blocked.remove(id)));
+        }
+        let (mut unfinished_count, mut moved_bytes) = (unfinished.len(), 0);
+        for index in 0..CONNECTIONS_PER_TURN {
+            // New output and backlogs alternate, so that neither delays the other.
+            let new_id = if index % 2 == 0 || unfinished_count == 0 { hub.pop_ready() } else { None };
+            let Some(id) = new_id.or_else(|| {
+                unfinished_count = unfinished_count.checked_sub(1)?;
+                unfinished.pop_front()
+            }) else {
+                return !unfinished.is_empty();
+            };
+            if self.clients.get_connection(id).is_some_and(|connection| connection.is_write_blocked) {
+                blocked.insert(id);
+                continue;
+            }
+            let has_memory = self.clients.has_spare_memory_after(moved_bytes);
+            let Some(connection) = self.clients.modify_connection(id) else { continue };
+            let former_bytes = connection.output.get_sendable_bytes();
+            let max_bytes =
+                if has_memory { BATCH_BYTES } else { LOW_MEMORY_BATCH_BYTES }.saturating_sub(former_bytes);
+            if connection.session.take_hub_output(hub, max_bytes, &mut connection.output) {
+                unfinished.push_back(id);
+            }
+            let has_pending_reply = connection.session.has_pending_hub_reply();
+            if let Some(index) = connection.hub_reservation.take_if(|_| !has_pending_reply) {
+                connection.output.fill_reservation(index, &[]);
+            }
+            moved_bytes += connection.output.get_sendable_bytes() - former_bytes;
+            if moved_bytes >= OUTPUT_BYTES_PER_TURN {
+                break;
+            }
+        }
+        true
+    }
+}

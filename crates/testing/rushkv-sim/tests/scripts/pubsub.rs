@@ -1,0 +1,34 @@
+//! Pub/sub. Its oracle checks every push.
+
+use rushkv_sim::driver::MILLISECOND;
+
+use crate::harness::{CRASH, POWER_LOSS, run_adjusted_script, run_script};
+
+#[test]
+fn delivery_resumes_within_200_ms_of_the_failure_of_a_primary() {
+    for fault in [CRASH, POWER_LOSS] {
+        run_script(|script| {
+            script.simulation.start_pubsub(1).unwrap();
+            script.inject_fault(&[script.get_primary()], fault.clone(), 2_000);
+            let start_time = script.simulation.world.now;
+            script.simulation.wait_for_hub_messages().unwrap();
+            assert!(script.simulation.world.now - start_time < 200 * MILLISECOND);
+            script.run_for(2_000);
+            script.simulation.finish_pubsub().unwrap();
+        });
+    }
+}
+
+#[test]
+fn messages_of_scripts_and_transactions_are_relayed_in_order() {
+    run_adjusted_script(
+        |plan| (plan.topology.partition_count, plan.topology.server_count) = (8, 5),
+        |script| {
+            script.simulation.start_pubsub(1).unwrap();
+            script.simulation.require_relay_order();
+            script.run_load(1_000);
+            assert!(script.count_probe("server_pubsub_relayed") > 0);
+            script.simulation.finish_pubsub().unwrap();
+        },
+    );
+}

@@ -1,0 +1,287 @@
+//! The pub/sub hubs of one thread, one per user, and their links to the servers.
+
+use std::cell::{Cell, RefCell};
+use std::collections::{BTreeMap, HashMap};
+use std::io::{self, ErrorKind};
+use std::rc::{Rc, Weak};
+use std::sync::LazyLock;
+use std::task::{Context, Waker};
+use std::time::Duration;
+
+use rushkv_client::{ClientConfig, Connection, Transport};
+use rushkv_commands::notifications::EventFlags;
+use rushkv_pubsub::{Hub, HubCommand, SubscriberId};
+use rushkv_resp::Protocol;
+use rushkv_runtime::read_clock;
+use rushkv_session::Session;
+use rushkv_types::driver::ConnectionId;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::sync::{Notify, mpsc, watch};
+use tokio::task::{AbortHandle, spawn_local, yield_now};
+use tokio::time::{Instant, sleep_until};
+
+use super::socket::{CHUNK_BYTES, Output};
+
+/// The time after its last connection for which a hub keeps its links.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
+/// The unsent messages of one hub take at most this much memory.
+const MAX_HUB_BYTES: usize = 128 << 20;
+
+/// The value of `notify-keyspace-events` for each user who has set it, and for the others under `None`. All threads share it.
+static EVENT_FLAGS: LazyLock<watch::Sender<BTreeMap<Option<String>, EventFlags>>> =
+    LazyLock::new(watch::Sender::default);
+
+/// Sets `notify-keyspace-events` for the user with `user_name`, or its default.
+pub fn set_event_flags(user_name: Option<String>, event_flags: EventFlags) {
+    EVENT_FLAGS.send_modify(|flags_by_user| _ = flags_by_user.insert(user_name, event_flags));
+}
+
+pub fn get_event_flags(user_name: &str) -> EventFlags {
+    let flags_by_user = EVENT_FLAGS.borrow();
+    flags_by_user.get(&Some(user_name.to_owned())).or(flags_by_user.get(&None)).copied().unwrap_or_default()
+}
+
+/// What the task of a hub tells the task of one connection.
+#[derive(Default)]
+struct Signal {
+    has_output: Cell<bool>,
+    is_evicted: Cell<bool>,
+    waker: Cell<Option<Waker>>,
+}
+
+struct SharedHub {
+    hub: RefCell<Hub>,
+    config: ClientConfig,
+    /// By connection id.
+    signals: RefCell<HashMap<u64, Rc<Signal>>>,
+    turn_request: Notify,
+}
+
+/// The name and the password of a user, if the cluster has users.
+type HubKey = Option<(String, String)>;
+
+/// The hubs of one thread.
+#[derive(Default)]
+pub struct Hubs(RefCell<BTreeMap<HubKey, Weak<SharedHub>>>);
+
+impl Hubs {
+    /// Attaches the connection `id` to the hub of the user of `config`, whose name is `user_name`.
+    pub fn attach_connection(&self, id: u64, config: &ClientConfig, user_name: String) -> Rc<Attachment> {
+        let mut hubs = self.0.borrow_mut();
+        let key =
+            config.settings.credentials.clone().map(|credentials| (credentials.user, credentials.password));
+        let shared = hubs.get(&key).and_then(Weak::upgrade).unwrap_or_else(|| {
+            let shared = Rc::new(SharedHub {
+                hub: RefCell::new(Hub::new(config.settings.list_known_addresses(), MAX_HUB_BYTES)),
+                config: config.clone(),
+                signals: RefCell::default(),
+                turn_request: Notify::new(),
+            });
+            hubs.retain(|_, hub| hub.strong_count() > 0);
+            hubs.insert(key, Rc::downgrade(&shared));
+            spawn_local(run_hub(shared.clone(), user_name));
+            shared
+        });
+        let signal = Rc::<Signal>::default();
+        shared.signals.borrow_mut().insert(id, signal.clone());
+        Rc::new(Attachment { id, shared, signal })
+    }
+}
+
+/// The access of one connection to its hub.
+pub struct Attachment {
+    id: u64,
+    shared: Rc<SharedHub>,
+    signal: Rc<Signal>,
+}
+
+impl Drop for Attachment {
+    fn drop(&mut self) {
+        self.shared.signals.borrow_mut().remove(&self.id);
+        self.shared.turn_request.notify_one();
+    }
+}
+
+impl Attachment {
+    pub fn push_command(&self, session: &mut Session<()>, command: HubCommand) {
+        session.push_hub_command(&mut self.shared.hub.borrow_mut(), command, read_clock());
+        self.shared.turn_request.notify_one();
+    }
+
+    pub fn end_subscriptions(&self, session: &mut Session<()>) {
+        session.leave_hub(&mut self.shared.hub.borrow_mut());
+    }
+
+    /// Moves about `max_bytes` of messages and replies to `output`.
+    pub fn take_output(&self, session: &mut Session<()>, max_bytes: usize, output: &mut Output) {
+        if self.signal.has_output.get() {
+            self.signal.has_output.set(session.take_hub_output(
+                &mut self.shared.hub.borrow_mut(),
+                max_bytes,
+                output,
+            ));
+        }
+    }
+
+    /// The same while a command blocks, when the hub has only messages for the subscriber `id`.
+    pub fn take_messages(&self, id: SubscriberId, protocol: Protocol, output: &mut Output) {
+        self.signal.has_output.set(self.shared.hub.borrow_mut().take_output(
+            id,
+            protocol,
+            CHUNK_BYTES,
+            output,
+        ));
+    }
+
+    /// Returns whether there is output to take, and otherwise wakes `context` once there is. Fails if the connection must close.
+    pub fn poll_output(&self, context: &mut Context<'_>) -> io::Result<bool> {
+        if self.signal.is_evicted.get() {
+            return Err(ErrorKind::ConnectionAborted.into());
+        }
+        self.signal.waker.set(Some(context.waker().clone()));
+        Ok(self.signal.has_output.get())
+    }
+}
+
+/// Runs the turns of a hub until it has been idle for [`IDLE_TIMEOUT`].
+async fn run_hub(shared: Rc<SharedHub>, user_name: String) {
+    let mut transport = LinkTransport { shared: Rc::downgrade(&shared), links: BTreeMap::new() };
+    let (mut flag_changes, mut last_used_at) = (EVENT_FLAGS.subscribe(), read_clock());
+    let mut event_flags = get_event_flags(&user_name);
+    let mut timer = std::pin::pin!(sleep_until(Instant::now()));
+    loop {
+        if flag_changes.has_changed().unwrap_or(false) {
+            flag_changes.mark_unchanged();
+            event_flags = get_event_flags(&user_name);
+        }
+        let now = read_clock();
+        if !shared.signals.borrow().is_empty() {
+            last_used_at = now;
+        } else if now - last_used_at >= IDLE_TIMEOUT {
+            return;
+        }
+        let delay = (shared.run_turn(now, event_flags, &mut transport) - now).min(IDLE_TIMEOUT);
+        if delay.is_zero() {
+            yield_now().await;
+            continue;
+        }
+        if timer.is_elapsed() || Instant::now() + delay < timer.deadline() {
+            timer.as_mut().reset(Instant::now() + delay);
+        }
+        tokio::select! {
+            biased;
+            () = shared.turn_request.notified() => {}
+            () = &mut timer => {}
+            _ = flag_changes.changed() => flag_changes.mark_changed(),
+        }
+    }
+}
+
+impl SharedHub {
+    /// Runs the hub, wakes the connections that it names, and returns the time of its next turn.
+    fn run_turn(
+        &self,
+        now: rushkv_types::Instant,
+        event_flags: EventFlags,
+        transport: &mut LinkTransport,
+    ) -> rushkv_types::Instant {
+        let (mut hub, signals) = (self.hub.borrow_mut(), self.signals.borrow());
+        hub.set_event_flags(event_flags);
+        let deadline = hub.advance_hub(now, transport);
+        let raise_flag = |id, get_flag: fn(&Signal) -> &Cell<bool>| {
+            if let Some(signal) = signals.get(&id) {
+                get_flag(signal).set(true);
+                signal.waker.take().into_iter().for_each(Waker::wake);
+            }
+        };
+        while let Some(id) = hub.pop_ready() {
+            raise_flag(id, |signal| &signal.has_output);
+        }
+        while let Some(id) = hub.pop_evicted() {
+            tracing::warn!(id, "closing a subscriber that reads too slowly or has lost a permission");
+            raise_flag(id, |signal| &signal.is_evicted);
+        }
+        deadline.max(now)
+    }
+}
+
+/// The task of one link, which ends when this is dropped.
+struct LinkTask {
+    request_sender: mpsc::UnboundedSender<Vec<u8>>,
+    handle: AbortHandle,
+}
+
+impl Drop for LinkTask {
+    fn drop(&mut self) {
+        self.handle.abort();
+    }
+}
+
+struct LinkTransport {
+    shared: Weak<SharedHub>,
+    links: BTreeMap<ConnectionId, LinkTask>,
+}
+
+impl Transport for LinkTransport {
+    fn open_connection(&mut self, connection: ConnectionId, address: &str) {
+        self.links.retain(|_, link| !link.handle.is_finished());
+        let (request_sender, request_receiver) = mpsc::unbounded_channel();
+        let (shared, address) = (self.shared.clone(), address.to_owned());
+        let task = spawn_local(async move {
+            let result = run_link(&shared, connection, &address, request_receiver).await;
+            let reason = result
+                .map_or_else(|error| error.to_string(), |()| format!("{address} closed the connection"));
+            update_hub(&shared, |hub| hub.handle_closed(read_clock(), connection, &reason));
+        });
+        self.links.insert(connection, LinkTask { request_sender, handle: task.abort_handle() });
+    }
+
+    /// A link has one outstanding request, which bounds the queue.
+    fn write_connection(&mut self, connection: ConnectionId, bytes: &[u8]) -> usize {
+        self.links.get(&connection).map(|link| link.request_sender.send(bytes.to_vec()));
+        bytes.len()
+    }
+
+    fn close_connection(&mut self, connection: ConnectionId) {
+        self.links.remove(&connection);
+    }
+}
+
+/// Calls `update` and requests a turn, unless the hub has ended. A strong reference would let a new connection attach to such a hub.
+fn update_hub<T>(shared: &Weak<SharedHub>, update: impl FnOnce(&mut Hub) -> T) -> Option<T> {
+    let shared = shared.upgrade()?;
+    shared.turn_request.notify_one();
+    Some(update(&mut shared.hub.borrow_mut()))
+}
+
+async fn run_link(
+    shared: &Weak<SharedHub>,
+    connection: ConnectionId,
+    address: &str,
+    mut request_receiver: mpsc::UnboundedReceiver<Vec<u8>>,
+) -> io::Result<()> {
+    let Some(config) = shared.upgrade().map(|shared| shared.config.clone()) else { return Ok(()) };
+    let (mut reader, mut writer) = tokio::io::split(Connection::open(address, &config).await?.into_stream());
+    let read_updates = async {
+        let mut buffer = vec![0; CHUNK_BYTES / 2];
+        while let size @ 1.. = reader.read(&mut buffer).await? {
+            update_hub(shared, |hub| hub.handle_data(read_clock(), connection, &buffer[..size]));
+            // The hub runs without a pause while it has a backlog.
+            while update_hub(shared, |hub| hub.accepts_data(connection)) == Some(false) {
+                yield_now().await;
+            }
+        }
+        Ok(())
+    };
+    let write_requests = async {
+        while let Some(request) = request_receiver.recv().await {
+            writer.write_all(&request).await?;
+            writer.flush().await?;
+        }
+        Ok(())
+    };
+    tokio::select! {
+        result = read_updates => result,
+        result = write_requests => result,
+    }
+}
