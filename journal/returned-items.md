@@ -25,12 +25,39 @@ A blocking pop makes two more lookups, and extends its records once a minute. `D
 
 ## Limit
 
-A record lasts at least 10 minutes after its pop. A later return is refused, and the server logs it. Pushing it anyway would bring the wrong answer back.
+A record lasts at least 10 minutes after its pop. A return that finds none is refused, and the server logs it. Pushing it anyway would bring the wrong answer back.
 
 ## Returns from a former primary
 
 A tester then found two losses without a crash. A deposed server dropped the return after `MOVED`, and also when it no longer had the log that showed whether the pop had committed.
-The return is now inside `RKV.ONCE`, so the server repeats it after any transient error, for nine minutes.
+The return was then put inside `RKV.ONCE`, and repeated after any transient error for nine minutes.
 
 Asking the new primary's log for the outcome would fail once that is trimmed, and a receipt for each pop would leave millions of records. Instead the key's record has the version of the last direct pop of each of its
 latest 32 epochs. An entry commits only after the earlier ones of its epoch, so that decides any pop. The price is that each direct blocking pop rewrites the record, about 50 bytes.
+
+## Long outages, stops and restarts
+
+Three scripts lost an item (simulated): after an outage of 12 minutes, at the stop of an isolated server, and at its crash. A native return also ended with its envelope, after 45 s, and so did the stored reply from which
+a fence learns the items.
+
+| Problem | Options | Choice |
+|---|---|---|
+| The sweep deletes the records just when the outage ends | A longer retention multiplies the records of queues that are used once. Generations in a hidden hash need a rewrite, and do not cover the stored reply | The sweep deletes a hidden key only if it had expired at a commit 30 s ago. All hidden records last 30 to 60 s longer |
+| A repetition after the record of `RKV.ONCE` has expired would duplicate the item | A marker per return can be swept while the key's record lives on. Only the highest returned version would refuse the older pops of an outage, because the latest returns first | `RKV.RETURN` keeps the returned versions of a key in one record, and the highest in the key's record, which shows that the first was swept. No caller needs a deadline or an envelope |
+| The server exits first | Waiting without a bound keeps a member running whose partition may need its exit | It tries for the hold timeout of 4 s. A return that lasts 100 ms is saved to a file, which also covers a later crash |
+
+A return no longer waits for the outcome of its pop, because the primary checks that itself.
+
+## What remains, and why no store can prevent it
+
+Only the process that holds the connection knows whether it wrote the reply. The cluster has the same state in both cases, so it can neither return the item by itself nor keep it without delivering others twice.
+
+- **That process dies before it has told a disk or a primary.** The proxy has no disk, so this includes its exit after 30 s of SIGTERM while the partition does not commit. It then reports an error.
+  Waiting longer only moves the moment at which its supervisor kills it.
+- **It stays down or cut off for ten minutes while the partition serves.** The partition cannot tell it from a process that never returns. To accept any later return, it would have to remember every deletion of every key that
+  ever had a blocking pop, without bound. Every finite retention leaves the same fault.
+- **A primary of 0.3.0 may take over, that is, the upgrade is not finalized.** That release refuses a return and records no deletion, so a push after its term could recreate a deleted key. No stored state shows whether
+  such a term has occurred. The only refusal is that of all blocking pops until the operator finalizes, and servers of 0.3.0 would still execute them and lose the same items.
+  This argument is the weakest: where only upgraded servers have led the partition, a new message could prove that, but no new message may be sent before the finalization.
+
+The client of such a pop has closed its connection or got `UNCERTAIN`, so it cannot tell these cases from a reply that was lost in the network.

@@ -183,7 +183,7 @@ impl<'a> Command<'a> {
             }
             KeyPositions::None => false,
             KeyPositions::Wrapper => {
-                matches!((self.spec.name, inner.name), ("rkv.once", "rkv.ifversion" | "rkv.return"))
+                matches!((self.spec.name, inner.name), ("rkv.once", "rkv.ifversion"))
             }
             // The server would replace each `$`, so a retry would be a different command.
             _ => inner.is_executable() && command.list_unresolved_streams().is_empty(),

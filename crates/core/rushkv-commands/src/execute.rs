@@ -308,6 +308,12 @@ impl<'a> Execution<'a> {
                     // The request waits, so a later attempt records the reply.
                     return Ok(None);
                 }
+                // The fence of an uncertain pop gets its items from this record, so it lasts as long as they may return.
+                let retain_until = match body.get_commands() {
+                    [command] if command.get_pop_source().is_some() => retain_until
+                        .max(self.environment.now.saturating_add(crate::pop_records::RETENTION_MS)),
+                    _ => retain_until,
+                };
                 // The limit of the reply bounds the record, so it does not count as written data.
                 session_slot.put_record(self.mutations, version, retain_until, reply);
             }

@@ -18,7 +18,7 @@ pub enum PopSource {
     SortedSet,
 }
 
-/// One encoded write command, and its slot.
+/// One encoded write command, which may be repeated, and its slot.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct ItemReturn {
     /// The slot of the key.
@@ -28,15 +28,11 @@ pub struct ItemReturn {
 }
 
 impl ItemReturn {
-    /// Returns a form of the command that can be repeated, for the pop of `epoch`. Unless that `is_committed`, the command
-    /// first checks whether it is.
-    pub fn encode_repeatable_command(&self, epoch: Epoch, is_committed: bool) -> Vec<u8> {
+    /// Returns a form of the command that first checks whether its pop, which was logged in `epoch`, has committed.
+    pub fn encode_conditional_command(&self, epoch: Epoch) -> Vec<u8> {
         let (arguments, mut command) = (split_arguments(&self.command), Vec::new());
         let pop_id = [arguments[2], b"@", epoch.to_string().as_bytes()].concat();
-        let request_id = [b"rkv.return:", &pop_id[..]].concat();
-        let version = if is_committed { arguments[2] } else { &pop_id };
-        let prefix = [b"RKV.ONCE", arguments[1], &request_id, arguments[0], arguments[1], version];
-        encode_request(&mut command, &[&prefix, &arguments[3..]].concat());
+        encode_request(&mut command, &[&arguments[..2], &[&pop_id], &arguments[3..]].concat());
         command
     }
 }

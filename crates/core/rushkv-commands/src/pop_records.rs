@@ -7,9 +7,11 @@
 //! | Record | Name | Value |
 //! |---|---|---|
 //! | partition | `p` | the version of the oldest pop that may return, 0 |
-//! | key | `q`, key | the same version, the latest deadline of the key or 0, then epochs, each with the version of its last direct pop |
+//! | key | `q`, key | the same version, the latest deadline of the key or 0, the highest version that has returned, then epochs, each with the version of its last direct pop |
+//! | returns | `u`, key | the lowest version for which the record is complete, then the versions that have returned |
 //!
 //! The epochs tell a former primary whether its pop has committed: an entry commits only after the earlier ones of its epoch.
+//! The returned versions let a return be repeated after any time.
 
 use rushkv_types::{Epoch, Version, WallTime};
 use smallvec::SmallVec;
@@ -24,17 +26,20 @@ use crate::view::{Header, Key, Keyspace, Miss, ObjectType, View};
 
 pub(crate) const PARTITION_RECORD_KEY: Key<'static> = Key { keyspace: Keyspace::Hidden, name: b"p" };
 /// A record outlives each of its pops by at least this time.
-const RETENTION_MS: u64 = ONCE_RETENTION_MS;
+pub(crate) const RETENTION_MS: u64 = ONCE_RETENTION_MS;
 /// A busy queue extends its records once in this time.
 const EXTENSION_INTERVAL_MS: u64 = 60_000;
 
 /// A record has this many of the latest epochs in which its key had a direct pop.
 const MAX_EPOCH_COUNT: usize = 32;
+/// The record of returns keeps this many of the highest versions.
+const MAX_RETURN_COUNT: usize = 16_384;
 
 #[derive(Clone, PartialEq)]
 struct PopRecord {
     min_pop_version: Version,
     key_deadline: Option<WallTime>,
+    max_returned_version: Version,
     retained_until: WallTime,
     last_pops: SmallVec<[[u64; 2]; 2]>,
 }
@@ -47,10 +52,13 @@ impl PopRecord {
     /// A record that has expired is still valid, because it is maintained until the sweep deletes it.
     fn read_record(view: &dyn View, key: Key<'_>) -> std::result::Result<Option<Self>, Miss> {
         Ok(view.get_header(key)?.and_then(|header| {
-            let (&[version, deadline, ref pops @ ..], []) = header.value.as_chunks() else { return None };
+            let (&[version, deadline, returned_version, ref pops @ ..], []) = header.value.as_chunks() else {
+                return None;
+            };
             Some(Self {
                 min_pop_version: Version(u64::from_le_bytes(version)),
                 key_deadline: Some(u64::from_le_bytes(deadline)).filter(|&deadline| deadline > 0),
+                max_returned_version: Version(u64::from_le_bytes(returned_version)),
                 retained_until: header.expires_at?,
                 last_pops: pops.as_chunks::<2>().0.iter().map(|pop| pop.map(u64::from_le_bytes)).collect(),
             })
@@ -58,7 +66,7 @@ impl PopRecord {
     }
 
     fn put_record(self, key: Key<'_>, environment: &Environment, mutations: &mut MutationBuffer) {
-        let fields = [self.min_pop_version.0, self.key_deadline.unwrap_or(0)]
+        let fields = [self.min_pop_version.0, self.key_deadline.unwrap_or(0), self.max_returned_version.0]
             .into_iter()
             .chain(self.last_pops.into_iter().flatten());
         let value: SmallVec<[u8; 64]> = fields.flat_map(u64::to_le_bytes).collect();
@@ -111,6 +119,7 @@ impl Context<'_> {
             let new_record = PopRecord {
                 min_pop_version: version,
                 key_deadline,
+                max_returned_version: Version::NONE,
                 retained_until: 0,
                 last_pops: SmallVec::new(),
             };
@@ -163,7 +172,7 @@ impl Context<'_> {
     }
 }
 
-/// `RKV.RETURN key pop_version command...` runs the push that undoes a blocking pop, unless `key` has been deleted or has
+/// `RKV.RETURN key pop_version command...` runs the push that undoes a blocking pop, unless it has returned, or `key` has been deleted or has
 /// expired since. It then replies with 0. A key that the push creates gets its former deadline. With `pop_version@epoch`, it
 /// also replies with 0 if that pop has not committed.
 pub(crate) fn execute_return(context: &mut Context<'_>, arguments: &[&[u8]]) -> Result {
@@ -175,7 +184,8 @@ pub(crate) fn execute_return(context: &mut Context<'_>, arguments: &[&[u8]]) -> 
     if !matches!(push.spec.name, "lpush" | "rpush" | "zadd") || push.arguments[1] != key {
         return fail_with(SYNTAX_ERROR);
     }
-    let name = build_record_name(key);
+    let (name, returns_name) = (build_record_name(key), [b"u", key].concat());
+    let returns_record = context.view.get_header(Key::from_hidden(&returns_name));
     let [partition_record, record] =
         [PARTITION_RECORD_KEY, Key::from_hidden(&name)].map(|key| PopRecord::read_record(context.view, key));
     let (partition_record, record) = (partition_record?, record?);
@@ -193,6 +203,22 @@ pub(crate) fn execute_return(context: &mut Context<'_>, arguments: &[&[u8]]) -> 
         context.reply.write_integer(0);
         return Ok(());
     }
+    // The sweep may have deleted the versions up to the highest one.
+    let mut versions: Vec<_> = match returns_record? {
+        Some(header) => header.value.as_chunks().0.iter().map(|&bytes| u64::from_le_bytes(bytes)).collect(),
+        None => vec![record.max_returned_version.0 + 1],
+    };
+    if pop_version.0 < *versions.first().ok_or(CORRUPT_DATA)? {
+        return fail_with(format!("ERR the pop with version {pop_version} is too old; it may have returned"));
+    }
+    let Err(index) = versions[1..].binary_search(&pop_version.0) else {
+        context.reply.write_integer(0);
+        return Ok(());
+    };
+    versions.insert(index + 1, pop_version.0);
+    if versions.len() > MAX_RETURN_COUNT {
+        versions[0] = versions.remove(1) + 1;
+    }
     let (is_created, mutation_offset) = (context.get_header(key)?.is_none(), context.mutations.mark_offset());
     context.run_handler(push)?;
     if is_created && record.key_deadline.is_some() {
@@ -205,5 +231,13 @@ pub(crate) fn execute_return(context: &mut Context<'_>, arguments: &[&[u8]]) -> 
         context
             .put_header(Key::from_user(key), Header::decode_from(&encoded_header).map_err(|_| CORRUPT_DATA)?);
     }
+    let value: Vec<u8> = versions.into_iter().flat_map(u64::to_le_bytes).collect();
+    let retained_until = context.environment.get_ttl_origin().saturating_add(RETENTION_MS);
+    context.put_string(Key::from_hidden(&returns_name), &value, Some(retained_until));
+    PopRecord { max_returned_version: record.max_returned_version.max(pop_version), ..record }.put_record(
+        Key::from_hidden(&name),
+        &context.environment,
+        context.mutations,
+    );
     Ok(())
 }

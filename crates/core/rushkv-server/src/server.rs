@@ -146,7 +146,7 @@ impl Server {
             departures: Departures::default(),
             reply_timeouts: ReplyTimeouts::default(),
             superseded_writes: SupersededWrites::default(),
-            undelivered_items: UndeliveredItems::default(),
+            undelivered_items: UndeliveredItems::open(storage.disk)?,
             promoted_partitions: BTreeSet::new(),
             first_promoted_at: Instant::ZERO,
             admin_requests: create_hash_map(random.draw_u64()),
@@ -432,6 +432,7 @@ impl Server {
     fn handle_job(&mut self, host: &mut dyn Host, output: JobOutput) {
         let foreign_output = self.replicator.handle_job(host, output);
         let foreign_output = foreign_output.and_then(|output| self.store.handle_job(host, output));
+        let foreign_output = foreign_output.and_then(|output| self.undelivered_items.handle_job(output));
         if let Some(output) = foreign_output.and_then(|output| self.handle_reader_job(host, output)) {
             let completion = output.downcast::<ExportCompletion>().expect("every job output has an owner");
             self.handle_export_completion(host, *completion);

@@ -42,6 +42,7 @@ mod pages;
 mod partition;
 mod payload;
 mod pin;
+mod record_horizon;
 mod salvage;
 mod scan;
 mod segments;

@@ -144,6 +144,7 @@ pub(crate) struct Partition {
     pub loads: BTreeMap<Load, SmallVec<[Ticket; 2]>>,
     /// The position at which the sweep continues, by keyspace.
     pub sweep_cursors: [u64; 2],
+    pub record_horizon: crate::record_horizon::RecordHorizon,
     /// The keys that the last step of the sweep found.
     pub expired_keys: Vec<ExpiredKey>,
     /// Present until a backup's cache is promoted.
@@ -176,6 +177,7 @@ impl Partition {
             blocked_read_tickets: Vec::new(),
             loads: BTreeMap::new(),
             sweep_cursors: [0; 2],
+            record_horizon: Default::default(),
             expired_keys: Vec::new(),
             backup_joiner: None,
         }

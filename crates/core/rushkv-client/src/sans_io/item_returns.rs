@@ -1,9 +1,8 @@
 //! Puts back the items of a pop whose caller has left, or has been told that its outcome is uncertain.
 //!
-//! The return is an exactly-once write. Like a fence, it delays the new calls of its slot, so they find the items.
+//! The return has no effect when it is repeated. Like a fence, it delays the new calls of its slot, so they find the items.
 
 use rushkv_commands::{ItemReturn, PopSource};
-use rushkv_resp::native::Envelope;
 use rushkv_types::{FeatureVersion, Instant, Version};
 
 use super::calls::{CallIndex, Owner};
@@ -15,8 +14,6 @@ use crate::{CallError, Cause};
 pub(super) struct UnsentReturn {
     item_return: ItemReturn,
     guard: FenceGuard,
-    /// Present after an attempt that may have been applied.
-    envelope: Option<Envelope>,
 }
 
 impl<Token> ClientCore<Token> {
@@ -36,7 +33,7 @@ impl<Token> ClientCore<Token> {
     /// Executes `item_return` exactly once, and before any later call of its slot. The routes must be known.
     pub fn return_items(&mut self, item_return: ItemReturn) {
         let guard = self.block_slot(item_return.slot, &item_return.command);
-        self.unsent_returns.push(UnsentReturn { item_return, guard, envelope: None });
+        self.unsent_returns.push(UnsentReturn { item_return, guard });
     }
 
     /// Returns the items in the `result` of a pop from `source`. Returns whether there are any.
@@ -47,31 +44,26 @@ impl<Token> ClientCore<Token> {
         item_return.map(|item_return| self.return_items(item_return)).is_some()
     }
 
-    /// Repeats the return `index` if its `result` is a timeout or an overload. It keeps an envelope that may have been used.
+    /// Repeats the return `index` if its `result` is a timeout, an overload or uncertain.
     pub(super) fn finish_return(&mut self, index: CallIndex, result: &CallResult<'_>) {
         let call = self.calls.get_call_mut(index);
-        if let Err(
-            CallError::NotApplied(Cause::TimedOut(_) | Cause::Overloaded)
-            | CallError::Uncertain(Cause::TimedOut(_)),
-        ) = result
+        if let Err(CallError::NotApplied(Cause::TimedOut(_) | Cause::Overloaded) | CallError::Uncertain(_)) =
+            result
         {
             self.unsent_returns.push(UnsentReturn {
                 item_return: ItemReturn { slot: call.slot, command: call.request.clone() },
                 guard: *call.guard.take().expect("a return has a guard"),
-                envelope: call.envelope.take_if(|_| call.is_uncertain),
             });
         }
     }
 
     #[inline]
     pub(super) fn send_returns(&mut self, now: Instant) {
-        for UnsentReturn { item_return, guard, envelope } in std::mem::take(&mut self.unsent_returns) {
+        for UnsentReturn { item_return, guard } in std::mem::take(&mut self.unsent_returns) {
             let ItemReturn { slot, command } = item_return;
             let request = Request { slot, is_write: true, commands: &command, ..Request::default() };
             let index = self.calls.insert_call(&request, now + self.settings.call_timeout, Owner::Return);
-            let call = self.calls.get_call_mut(index);
-            (call.guard, call.envelope, call.is_uncertain) =
-                (Some(Box::new(guard)), envelope, envelope.is_some());
+            self.calls.get_call_mut(index).guard = Some(Box::new(guard));
             self.route_call(index);
         }
     }

@@ -4,7 +4,9 @@ use rushkv_client::{CallError, FenceTable, Flow, Request};
 use rushkv_commands::PopSource;
 use rushkv_resp::encode_request;
 use rushkv_resp::native::{Batch, DOUBTFUL_EXPIRY_REASON};
-use rushkv_types::{Duration, FeatureVersion, PartitionId, compute_slot, get_partition, get_slot_range};
+use rushkv_types::{
+    Duration, FeatureVersion, PartitionId, Version, compute_slot, get_partition, get_slot_range,
+};
 
 use crate::cluster::{Cluster, PARTITION_COUNT};
 
@@ -100,7 +102,7 @@ fn items_of_an_uncertain_pop_are_returned_once_if_its_fence_shows_that_it_was_ex
         // The model has no lists. The strings in this reply are those of a pop.
         encode_request(&mut commands, &["MSET", "{a}:key", "a", "{a}:value", "item"]);
         encode_request(&mut commands, &["MGET", "{a}:key", "{a}:value"]);
-        cluster.partitions[partition].store.version = rushkv_types::Version(100);
+        cluster.partitions[partition].store.version = Version(100);
         let batch = Some(Batch { max_reply_bytes: 1_000, predecessor: None });
         let request = Request { slot, is_write: true, batch, commands: &commands, ..Request::default() };
         let (server, pop) = (&mut cluster.servers[partition], cluster.results.len());
@@ -119,6 +121,21 @@ fn items_of_an_uncertain_pop_are_returned_once_if_its_fence_shows_that_it_was_ex
 }
 
 #[test]
+fn return_of_items_outlasts_the_expiry_of_its_envelope() {
+    let mut cluster = start_cluster(&FenceTable::default());
+    (0..PARTITION_COUNT).for_each(|partition| _ = cluster.submit_call(partition, false));
+    cluster.advance_time(100);
+    let item_return = PopSource::ListHead.build_return(b"*2\r\n$1\r\na\r\n$1\r\nb\r\n", Version(1)).unwrap();
+    let partition = get_partition(item_return.slot, PARTITION_COUNT).to_index();
+    cluster.servers[partition].held_partition = Some(partition);
+    cluster.client.return_items(item_return.clone());
+    cluster.advance_time(120_000);
+    cluster.move_primary(partition, (partition + 1) % 6);
+    cluster.advance_time(2_000);
+    assert_eq!(cluster.partitions[partition].log, [item_return.command]);
+}
+
+#[test]
 fn abandoned_pop_keeps_its_reply_until_the_upgrade_is_finalized() {
     for version in [FeatureVersion::V0, FeatureVersion::V1] {
         let mut cluster = Cluster { feature_version: version, ..Cluster::new(1, |_| {}) };
@@ -129,7 +146,7 @@ fn abandoned_pop_keeps_its_reply_until_the_upgrade_is_finalized() {
         // The model has no lists. The strings in this reply are those of a pop.
         encode_request(&mut commands, &["MSET", "{a}:key", "a", "{a}:value", "item"]);
         encode_request(&mut commands, &["MGET", "{a}:key", "{a}:value"]);
-        cluster.partitions[partition].store.version = rushkv_types::Version(100);
+        cluster.partitions[partition].store.version = Version(100);
         let batch = Some(Batch { max_reply_bytes: 1_000, predecessor: None });
         let request = Request { slot, is_write: true, batch, commands: &commands, ..Request::default() };
         let pop = cluster.results.len();

@@ -1,8 +1,11 @@
 //! `RKV.RETURN` after the writes that can follow a blocking pop.
 
-use rushkv_commands::{Environment, MutationBuffer, admit_clear};
+use rushkv_commands::{
+    Environment, Key, MutationBuffer, ONCE_RETENTION_MS, View, admit_clear, build_session_name,
+};
+use rushkv_resp::native::Envelope;
 
-use crate::partition::Partition;
+use crate::partition::{Partition, split_words};
 
 /// Runs `writes`, where `+N` advances the time by N ms and `POP` is a blocking pop of `a`. Then returns `a`, and gives the
 /// replies of `LRANGE` and `PTTL`.
@@ -86,8 +89,41 @@ fn return_with_an_epoch_needs_a_committed_pop_of_that_epoch() {
     partition.check_script(&[
         ("RKV.RETURN q 3@7 LPUSH q b", ":0"),
         ("RKV.RETURN q 2@8 LPUSH q a", ":0"),
-        ("RKV.ONCE q id RKV.RETURN q 2@7 LPUSH q a", ":1"),
-        ("RKV.ONCE q id RKV.RETURN q 2@7 LPUSH q a", ":1"),
+        ("RKV.RETURN q 2@7 LPUSH q a", ":1"),
+        ("RKV.RETURN q 2@7 LPUSH q a", ":0"),
         ("LRANGE q 0 -1", "*1 $1 a"),
     ]);
+}
+
+#[test]
+fn repeated_return_has_no_effect_after_any_time() {
+    let mut partition = Partition::default();
+    partition.run_line("RPUSH q a b");
+    let [first, second] = [(); 2].map(|()| {
+        partition.run_line("BLPOP q 0");
+        partition.outcome_version
+    });
+    for expected in [[":1", ":2"], [":0", ":0"]] {
+        let replies = [(second, "b"), (first, "a")]
+            .map(|(version, item)| partition.run_line(&format!("RKV.RETURN q {version} LPUSH q {item}")));
+        assert_eq!(replies, expected);
+        partition.now += 2 * ONCE_RETENTION_MS;
+    }
+    // The sweep deletes the list of returns, but further pops keep the record of the key.
+    let mut mutations = MutationBuffer::default();
+    let key = Key::from_hidden(b"uq");
+    mutations.push_key_deletion(key, &partition.get_header(key).unwrap().unwrap());
+    partition.apply_mutations(&mutations);
+    assert!(partition.run_line(&format!("RKV.RETURN q {second} LPUSH q b")).starts_with("-ERR"));
+    assert_eq!(partition.run_line("LRANGE q 0 -1"), "*2 $1 a $1 b");
+}
+
+#[test]
+fn reply_of_a_native_pop_is_kept_for_as_long_as_its_items_may_return() {
+    let mut partition = Partition::default();
+    partition.run_line("RPUSH q a");
+    let envelope = Envelope { sequence: 1, expires_at: 1_000, ..Envelope::default() };
+    partition.run_command(&split_words("BLPOP q 0"), Some(envelope));
+    let record = partition.get_header(Key::from_hidden(&build_session_name(envelope))).unwrap().unwrap();
+    assert_eq!(record.expires_at, Some(ONCE_RETENTION_MS));
 }

@@ -8,6 +8,7 @@ pub(crate) mod keyspace_scope;
 pub(crate) mod late_writes;
 pub(crate) mod lost_watches;
 pub(crate) mod reply_timeouts;
+mod saved_returns;
 pub(crate) mod scan_cursors;
 pub(crate) mod stock_redirects;
 pub(crate) mod superseded_writes;

@@ -4,16 +4,18 @@
 //! arrives before the commit, the reply is withheld and a second write puts the items back. The same follows `UNCERTAIN`. A
 //! pop starts only after the earlier replies of its connection have been written, so its own is written at the commit.
 //!
-//! A return is repeated until a primary has answered it, also after this server has lost its role or its log.
+//! A return is repeated until a primary has answered it, also after this server has lost its role or its log, or has restarted.
 
 use std::collections::BTreeMap;
 use std::ops::ControlFlow::{self, Break, Continue};
 
-use rushkv_commands::{ItemReturn, ONCE_RETENTION_MS};
+use rushkv_commands::ItemReturn;
 use rushkv_replication::WriteOutcome;
-use rushkv_types::driver::{ConnectionId, Host};
+use rushkv_types::driver::{ConnectionId, Host, JobLane, JobOutput};
+use rushkv_types::storage::{Disk, StorageResult};
 use rushkv_types::{Duration, EntryId, FeatureVersion, Instant, PartitionId};
 
+use super::saved_returns::{SavedReturn, read_returns, write_returns};
 use crate::Server;
 use crate::executor::execution::Submission;
 use crate::executor::request::{Destination, Operation, Origin, RequestHeader, visit_commands};
@@ -22,44 +24,95 @@ use crate::frontend::clients::PEER_CONNECTION_ID;
 
 /// The pause after an attempt that has failed.
 const RETRY_DELAY: Duration = Duration::from_millis(100);
-/// No attempt starts this long after the first, whose exactly-once record could then end before it.
-const RETRY_PERIOD: Duration = Duration::from_millis(ONCE_RETENTION_MS - 60_000);
+/// A change of the unfinished returns is saved after this time. Most returns end sooner, and so need no file.
+const SAVE_DELAY: Duration = Duration::from_millis(100);
 /// The codes of the errors after which another attempt can succeed.
 const TRANSIENT_CODES: [&str; 5] = ["-TRYAGAIN ", "-MOVED ", "-TIMEDOUT ", "-UNCERTAIN ", "-CLUSTERDOWN "];
-
-/// The attempts of one return.
-struct Attempts {
-    command: Vec<u8>,
-    /// [`Instant::NEVER`] while one is in progress.
-    next_at: Instant,
-    deadline: Instant,
-}
 
 struct PendingReturn {
     partition: PartitionId,
     /// The return is needed if this entry of the pop commits.
     entry: EntryId,
     item_return: ItemReturn,
-    /// `None` while this server may still learn the outcome of `entry`.
-    attempts: Option<Attempts>,
+    /// [`Instant::NEVER`] while an attempt is in progress.
+    next_attempt_at: Instant,
 }
+
+/// The output of the job that saves the returns.
+struct SaveCompletion(StorageResult<()>);
 
 /// The unfinished returns of a server, by id.
 #[derive(Default)]
 pub(crate) struct UndeliveredItems {
     returns: BTreeMap<u64, PendingReturn>,
     last_id: u64,
+    /// The ids in the file, once the current job has ended.
+    saved_ids: Vec<u64>,
+    is_saving: bool,
+    /// Since when `returns` and `saved_ids` differ.
+    changed_at: Option<Instant>,
+    /// When a stopping server leaves the returns to its next start.
+    exit_deadline: Option<Instant>,
 }
 
 impl UndeliveredItems {
-    pub(crate) fn is_empty(&self) -> bool {
-        self.returns.is_empty()
+    /// Continues the returns that an earlier process has saved.
+    pub(crate) fn open(disk: &dyn Disk) -> StorageResult<Self> {
+        let mut items = Self::default();
+        for SavedReturn { id, partition, entry, slot, command } in read_returns(disk)? {
+            items.last_id = id - 1;
+            items.add_return(partition, entry, ItemReturn { slot, command });
+            items.saved_ids.push(id);
+        }
+        Ok(items)
     }
 
-    /// Schedules `item_return` for the commit of the pop with `entry`.
+    /// Returns whether there is nothing to send or to save.
+    pub(crate) fn is_empty(&self) -> bool {
+        self.returns.is_empty() && self.saved_ids.is_empty()
+    }
+
+    /// Schedules `item_return` for the pop with `entry`.
     pub(crate) fn add_return(&mut self, partition: PartitionId, entry: EntryId, item_return: ItemReturn) {
         self.last_id += 1;
-        self.returns.insert(self.last_id, PendingReturn { partition, entry, item_return, attempts: None });
+        let pending = PendingReturn { partition, entry, item_return, next_attempt_at: Instant::ZERO };
+        self.returns.insert(self.last_id, pending);
+    }
+
+    fn is_saved(&self) -> bool {
+        self.returns.keys().eq(&self.saved_ids)
+    }
+
+    fn save_returns(&mut self, host: &mut dyn Host, now: Instant) {
+        self.changed_at = (!self.is_saved()).then(|| self.changed_at.unwrap_or(now));
+        if self.is_saving || self.changed_at.take_if(|time| now - *time >= SAVE_DELAY).is_none() {
+            return;
+        }
+        (self.saved_ids, self.is_saving) = (self.returns.keys().copied().collect(), true);
+        let returns: Vec<_> = (self.returns.iter())
+            .map(|(&id, &PendingReturn { partition, entry, ref item_return, .. })| {
+                let ItemReturn { slot, command } = item_return.clone();
+                SavedReturn { id, partition, entry, slot, command }
+            })
+            .collect();
+        // The bulk lane could keep a stopping server waiting behind its copies.
+        host.submit_job(
+            JobLane::Read,
+            Box::new(move |storage| Box::new(SaveCompletion(write_returns(storage.disk, &returns)))),
+        );
+    }
+
+    /// Processes the `output` of a job, or returns it if it has another owner.
+    pub(crate) fn handle_job(&mut self, output: JobOutput) -> Option<JobOutput> {
+        let SaveCompletion(result) = match output.downcast() {
+            Ok(completion) => *completion,
+            Err(output) => return Some(output),
+        };
+        self.is_saving = false;
+        if let Err(error) = result {
+            tracing::warn!(%error, "cannot save the items of pops without a reply; a restart would lose them");
+        }
+        None
     }
 }
 
@@ -101,35 +154,42 @@ impl Server {
 
     /// Returns whether a return for `partition` can still reach a primary.
     pub(crate) fn can_return_items(&self, partition: PartitionId) -> bool {
-        !self.is_draining()
-            && (self.is_map_primary(partition) || self.replicator.get_feature_version() >= FeatureVersion::V1)
+        self.is_map_primary(partition) || self.replicator.get_feature_version() >= FeatureVersion::V1
     }
 
-    /// Starts the due returns whose pops may have committed, the latest first, so that a list regains its order.
+    /// Returns whether a stopping server has finished its returns, or has tried for `hold_timeout` and saved them.
+    pub(crate) fn conclude_item_returns(&mut self, host: &mut dyn Host) -> bool {
+        // These may be pops of closed connections.
+        self.expire_uncommitted_replies(host, Instant::NEVER);
+        let items = &mut self.undelivered_items;
+        let deadline = *items.exit_deadline.get_or_insert(self.now + self.settings.hold_timeout);
+        let is_saved = items.is_saved() || self.replicator.get_feature_version() < FeatureVersion::V1;
+        items.returns.is_empty() || self.now >= deadline && is_saved && !items.is_saving
+    }
+
+    /// Starts the due returns, the latest first, so that a list regains its order.
     #[inline]
     pub(crate) fn start_item_returns(&mut self, host: &mut dyn Host) {
+        if self.undelivered_items.is_empty() || self.get_partition_count().is_err() {
+            return;
+        }
         for id in self.undelivered_items.returns.keys().rev().copied().collect::<Vec<_>>() {
-            let Some(pending) = self.undelivered_items.returns.get_mut(&id) else { continue };
-            if pending.attempts.is_none() {
-                let is_committed = match self.replicator.get_write_outcome(pending.partition, pending.entry) {
-                    WriteOutcome::Pending => continue,
-                    WriteOutcome::Discarded => {
-                        self.undelivered_items.returns.remove(&id);
-                        continue;
-                    }
-                    outcome => outcome == WriteOutcome::Committed,
-                };
-                let command =
-                    pending.item_return.encode_repeatable_command(pending.entry.epoch, is_committed);
-                pending.attempts =
-                    Some(Attempts { command, next_at: self.now, deadline: self.now + RETRY_PERIOD });
-            }
-            let Some(attempts) = pending.attempts.as_mut().filter(|attempts| attempts.next_at <= self.now)
-            else {
+            let pending = self.undelivered_items.returns.get_mut(&id);
+            let Some(pending) = pending.filter(|pending| pending.next_attempt_at <= self.now) else {
                 continue;
             };
-            attempts.next_at = Instant::NEVER;
-            let (slot, command) = (pending.item_return.slot, attempts.command.clone());
+            let command = match self.replicator.get_write_outcome(pending.partition, pending.entry) {
+                WriteOutcome::Discarded => {
+                    self.undelivered_items.returns.remove(&id);
+                    continue;
+                }
+                WriteOutcome::Committed => pending.item_return.command.clone(),
+                WriteOutcome::Pending | WriteOutcome::Unknown => {
+                    pending.item_return.encode_conditional_command(pending.entry.epoch)
+                }
+            };
+            pending.next_attempt_at = Instant::NEVER;
+            let slot = pending.item_return.slot;
             let origin =
                 Origin { destination: Destination::Return(id), ..Origin::new_ordered(PEER_CONNECTION_ID) };
             let result = visit_commands(&command, |commands| {
@@ -140,15 +200,17 @@ impl Server {
                 self.send_error(host, origin, error);
             }
         }
+        if self.replicator.get_feature_version() >= FeatureVersion::V1 {
+            self.undelivered_items.save_returns(host, self.now);
+        }
     }
 
     /// Handles the `reply` to an attempt of the return `id`.
     pub(crate) fn finish_item_return(&mut self, host: &mut dyn Host, id: u64, reply: &[u8]) {
         let mut pending = self.undelivered_items.returns.remove(&id).expect("an attempt ends once");
-        let attempts = pending.attempts.as_mut().expect("the return was sent");
         let is_transient = TRANSIENT_CODES.iter().any(|code| reply.starts_with(code.as_bytes()));
-        if is_transient && self.now < attempts.deadline && self.can_return_items(pending.partition) {
-            attempts.next_at = self.now + RETRY_DELAY;
+        if is_transient && self.can_return_items(pending.partition) {
+            pending.next_attempt_at = self.now + RETRY_DELAY;
             self.undelivered_items.returns.insert(id, pending);
         } else if let Some(error) = reply.strip_prefix(b"-") {
             let error = String::from_utf8_lossy(error.trim_ascii_end());

@@ -19,7 +19,7 @@ use crate::Server;
 use crate::compat::late_writes::LateTimes;
 use crate::compat::lost_watches::WatchVerdict;
 use crate::executor::commits::Dependency;
-use crate::executor::request::{Operation, Origin, Request, RequestHeader, merge_slots};
+use crate::executor::request::{Destination, Operation, Origin, Request, RequestHeader, merge_slots};
 use crate::executor::waiting::Wait;
 use crate::frontend::clients::LARGE_TRANSFER_BYTES;
 use crate::frontend::connection::Identity;
@@ -248,7 +248,10 @@ impl Server {
         }
         let is_write = request.is_write() || header.operation == Operation::Clear;
         let route = self.replicator.get_route(*partition, header.ready_at, is_write);
-        if self.is_draining() && !header.has_long_work() {
+        if self.is_draining()
+            && !header.has_long_work()
+            && !matches!(header.origin.destination, Destination::Return(_))
+        {
             return self.refuse_during_drain(host, header, route);
         }
         if matches!(route, Route::Hold | Route::Redirect(_))

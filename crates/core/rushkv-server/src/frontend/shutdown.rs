@@ -69,6 +69,6 @@ impl Server {
             self.clients.close_connection(host, id);
         }
         self.unacknowledged_connections.retain(|&id| host.has_undelivered_output(id));
-        is_drained && self.unacknowledged_connections.is_empty()
+        is_drained && self.unacknowledged_connections.is_empty() && self.conclude_item_returns(host)
     }
 }

@@ -190,9 +190,13 @@ impl Store {
             }
             self.sweep.step_count += 1;
             let cursor = (keyspace, partition.sweep_cursors[keyspace as usize]);
+            let time = match keyspace {
+                Keyspace::Hidden => partition.record_horizon.begin_step(state.time, wall_time, now),
+                Keyspace::User => wall_time.max(state.time),
+            };
             let ticket = self.begin_wait(id, None, 1);
             self.sweep.ticket = Some(ticket);
-            let (header_count, time) = (self.settings.sweep_headers, wall_time.max(state.time));
+            let header_count = self.settings.sweep_headers;
             submit_job(host, JobLane::Bulk, move |engine| {
                 let page = scan::find_expired_keys(engine, promotion.replica, cursor, header_count, time)?;
                 Ok(Completion::Swept(promotion, ticket, page))

@@ -20,7 +20,7 @@ use std::sync::atomic::AtomicBool;
 
 use rushkv_commands::notifications::Event;
 use rushkv_commands::publications::Publication;
-use rushkv_commands::{Environment, MutationBuffer, Request};
+use rushkv_commands::{Environment, Keyspace, MutationBuffer, Request};
 use rushkv_types::{JobProgress, PartitionId, Random, Version, WallTime};
 
 pub use self::backup::{compute_untouched_time, iter_written_keys};
@@ -285,13 +285,19 @@ impl Store {
             .next_version
             .filter(|_| partition.is_writable() && partition.pending_state.mode == Mode::Active)?;
         let now = call.wall_time.max(partition.pending_state.time);
+        let horizon = partition.record_horizon.time;
+        // The horizon of an idle partition advances only with a commit.
+        let needs_commit =
+            expired_keys.first().is_some_and(|each| each.get_key().keyspace == Keyspace::Hidden)
+                && partition.pending_state.time <= horizon
+                && now > horizon;
         self.mutations.clear();
         let write_version = call.create_environment(now, partition, 0).get_write_version();
         for expired_key in &expired_keys {
             let key = expired_key.get_key();
             let Some(header) = partition.cache.find_pending_header(key) else { continue };
-            let is_notified = lists_events && key.keyspace == rushkv_commands::Keyspace::User;
-            if header.is_expired(now) {
+            let is_notified = lists_events && key.keyspace == Keyspace::User;
+            if header.is_expired(if key.keyspace == Keyspace::Hidden { horizon } else { now }) {
                 self.mutations.push_key_deletion(key, &header);
                 self.statistics.swept_key_count += 1;
                 self.publications.extend(is_notified.then(|| Event::create_expiry(key.name)));
@@ -304,7 +310,7 @@ impl Store {
             }
         }
         let is_large = is_large_write(&self.mutations, self.settings.max_inline_work);
-        (!self.mutations.is_empty()).then(|| self.stage_mutations(call, version, is_large))
+        (needs_commit || !self.mutations.is_empty()).then(|| self.stage_mutations(call, version, is_large))
     }
 
     /// Returns a ticket that is ready after the next commit, and a payload that only advances the partition's time, which

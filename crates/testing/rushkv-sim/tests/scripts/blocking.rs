@@ -1,10 +1,10 @@
 //! The order of blocked clients, and their effect on other requests.
 
-use rushkv_sim::driver::LinkEffect;
+use rushkv_sim::driver::{Endpoint, LinkEffect};
 use rushkv_sim::plan::FaultKind;
 use rushkv_types::driver::ConnectionId;
 
-use crate::harness::{MANAGERS, Script, run_adjusted_script, run_script, use_long_lease};
+use crate::harness::{CRASH, MANAGERS, Script, run_adjusted_script, run_script, use_long_lease};
 
 /// Sends `command` to the primary on a new connection, and waits until it has arrived.
 fn block_session(script: &mut Script, command: &str) -> ConnectionId {
@@ -390,4 +390,59 @@ fn element_returns_once_after_its_primary_is_replaced() {
 #[should_panic(expected = "the item is lost")]
 fn known_issue_element_is_lost_with_its_primary_before_the_upgrade_is_finalized() {
     check_return_after_isolation(Script::start_cluster(1, |plan| plan.has_upgrade = true), 12_000, true);
+}
+
+/// Abandons a pop that the successor of the primary commits. Returns the former primary, which is cut off for `outage_ms`.
+fn abandon_pop_at_isolated_primary(script: &mut Script, outage_ms: u64) -> Endpoint {
+    let [primary, first, second] = script.get_members();
+    let session = script.open_session(primary);
+    assert_eq!(script.execute_in_session(session, "RPUSH {q} a b"), "2");
+    let others = [&MANAGERS[..], &[first, second]].concat();
+    script.impair_link(&others, &[primary], LinkEffect::Drop, outage_ms);
+    script.run_for(1);
+    script.send_lines(session, "BLPOP {q} 0");
+    script.run_for(5);
+    script.impair_link(&[primary], &others, LinkEffect::Drop, outage_ms - 6);
+    script.simulation.world.close_client_end(session);
+    script.execute_command("SET {s}:a 1");
+    assert_eq!(read_queue(script), r#"["b"]"#);
+    primary
+}
+
+fn read_queue(script: &mut Script) -> String {
+    let session = script.open_session(script.get_primary());
+    script.execute_in_session(session, "LRANGE {q} 0 -1")
+}
+
+#[test]
+fn element_returns_after_an_outage_that_outlasts_the_record_of_its_pop() {
+    let script = &mut Script::start_cluster(1, |_| {});
+    let [_, first, second] = script.get_members();
+    abandon_pop_at_isolated_primary(script, 730_000);
+    // The sweep of the successor has over 10 s before the former primary reaches it.
+    script.inject_fault(&[&MANAGERS[..], &[first, second]].concat(), FaultKind::Freeze, 715_000);
+    script.run_for(745_000);
+    assert_eq!(read_queue(script), r#"["a","b"]"#);
+}
+
+#[test]
+fn element_returns_after_a_restart_of_its_isolated_server() {
+    for (delay_ms, fault) in [(1_000, FaultKind::Shutdown), (11_000, CRASH)] {
+        let script = &mut Script::start_cluster(1, |_| {});
+        let former_primary = abandon_pop_at_isolated_primary(script, 20_000);
+        script.run_for(delay_ms);
+        script.inject_fault(&[former_primary], fault, 1_000);
+        script.run_for(30_000);
+        assert_eq!(read_queue(script), r#"["a","b"]"#, "after {delay_ms} ms");
+    }
+}
+
+#[test]
+fn stopping_server_returns_an_element_before_its_exit() {
+    let script = &mut Script::start_cluster(1, |_| {});
+    let former_primary = abandon_pop_at_isolated_primary(script, 3_700);
+    script.inject_fault(&[former_primary], FaultKind::Shutdown, 60_000);
+    script.run_for(10_000);
+    assert!(script.simulation.cluster.get_server(former_primary).is_none(), "the server is running");
+    assert_eq!(read_queue(script), r#"["a","b"]"#);
 }
