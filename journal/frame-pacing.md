@@ -28,12 +28,28 @@ With 18 servers and processors that are nine times faster:
 | | On | 3.0 | 5.8 / 19 | 11.9 / 30 |
 | The same round trip without them | Off | 5.6 | 4.1 / 5.1 | 8.8 / 19 |
 | | Bounded by half of the tail above the floor | 4.0 | 4.7 / 6.4 | 9.8 / 20 |
-| | **Bounded by half of the tail above four floors** | 5.6 | 4.1 / 5.1 | 8.8 / 19 |
+| | Bounded by half of the tail above four floors | 5.6 | 4.1 / 5.1 | 8.8 / 19 |
+
+The product uses **the whole tail above four floors**, which is also zero on that network. The half left 60 servers at 3.23 packets instead of 3.14.
 
 A server cannot measure what a packet costs its machine or its network. It can see that round trips often take many times their floor, and a delay of one round trip is then small against the p99.
 The second row is the price where that guess is wrong. Below a floor of 0.5 ms there is no pacing: `held-reads.md` measured no gain there.
 
-Bare TCP acknowledgements are not simulated. Alternating frames should remove them between servers, because each frame acknowledges the previous one.
+## Real sockets
+
+Three servers at the fleet's rate per link, behind a delay line in user space: round trips of 1.9 ms, and a stall of up to 20 ms about every 300 ms. Measured, one run each, on a busy machine.
+
+| Per request | Frames | Their bare TCP acknowledgements | Client packets | Their acknowledgements | Read p50 / p99, ms | Write p50 / p99, ms |
+|---|---|---|---|---|---|---|
+| Before | 2.7 | 0.62 | 1.7 | 0.51 | 6.0 / 24 | 8.3 / 28 |
+| Paced | 1.0 | 0.14 | 1.7 | 0.47 | 7.1 / 24 | 11.6 / 29 |
+
+Alternating frames acknowledge each other. The simulator counts no bare acknowledgements.
+
+## Confirmations by the manager
+
+With 18 and 60 servers the manager confirmed 0.7 to 1.2% of the reads, nearly all during the stalls of hosts. A read now also waits for the tail of the manager's own round trips, or at most twice its peer's tail.
+Three seeds per size then had 0.4 to 0.9%, with the same p99. The earlier figure of 2.5 to 3% did not reproduce.
 
 ## The first two seconds of a load
 
@@ -42,3 +58,6 @@ and could answer 14,000. Each late request was repeated every 12 ms to all five 
 
 The leader now allows 10,000 requests per second, and repetitions slow down to an eighth. Together they give 43 ms; they were not measured separately. After the loss of a zone of 100 servers,
 the reads of the other 200 are confirmed every 20 ms instead of 4, until the evictions.
+
+The model exaggerates such a collapse. A host's packet queue takes each message at its departure time, so the replies of a leader's turn of 170 ms block their receivers' queues until then. Charging them at the start
+of the turn lowered the read p50 of 60 servers from 7.1 to 6.4 ms. The profile was fitted with that error and already underestimates the p99, so it stays.

@@ -119,7 +119,7 @@ pub struct LinkReport {
 }
 
 /// Describes the logs of [`Heartbeat::positions`] further.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LogDetails {
     /// The entry that precedes the log of each log replica.
     pub log_bases: Vec<(PartitionId, EntryId)>,
@@ -128,7 +128,7 @@ pub struct LogDetails {
 }
 
 /// The entries at which one log can be joined to another.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LogSuffix {
     /// The entry that precedes the log of a log replica, or the last committed entry of a full copy.
     pub first_entry: EntryId,

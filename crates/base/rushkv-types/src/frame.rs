@@ -95,7 +95,8 @@ pub fn append_frame<T: Serialize>(buffer: &mut Vec<u8>, kind: FrameKind, body: &
 
 /// Returns a frame that holds `body`.
 pub fn encode_frame<T: Serialize>(kind: FrameKind, body: &T) -> Vec<u8> {
-    let mut buffer = Vec::new();
+    // A heartbeat or its reply then needs one allocation.
+    let mut buffer = Vec::with_capacity(256);
     append_frame(&mut buffer, kind, body);
     buffer
 }

@@ -315,7 +315,11 @@ impl ClusterMap {
 
     /// Returns a generous estimate of the time that a manager needs to send this whole map to every store.
     pub fn estimate_distribution_time(&self) -> crate::Duration {
-        crate::Duration::from_micros(2 * self.partitions.len() as u64 * self.stores.len() as u64)
+        // With relays, the leader and a relay each send about √N copies, which is at most 128.
+        let max_copy_count = if self.get_feature_version() >= FeatureVersion::V1 { 256 } else { usize::MAX };
+        crate::Duration::from_micros(
+            2 * (self.partitions.len() * self.stores.len().min(max_copy_count)) as u64,
+        )
     }
 
     /// Returns whether `member` is the latest incarnation of a store whose data is not gone.

@@ -186,7 +186,12 @@ impl ConfigurationEdit {
             };
             extensions.set(&RecoveryPoints(points.into_iter().map(decode_point).collect::<Option<_>>()?));
         }
-        let mut members = self.members.iter().map(|code| reference.decode_member(code));
+        let (primary, backup_codes) = self.members.split_first()?;
+        // Collecting would reserve four members in each configuration of each map.
+        let mut backups = Vec::with_capacity(backup_codes.len());
+        for code in backup_codes {
+            backups.push(reference.decode_member(code)?);
+        }
         Some(Configuration {
             epoch,
             primary_epoch: match self.primary_age {
@@ -194,8 +199,8 @@ impl ConfigurationEdit {
                 None => former?.primary_epoch,
             },
             recovery_epoch: self.recovery_epoch,
-            primary: members.next()??,
-            backups: members.collect::<Option<_>>()?,
+            primary: reference.decode_member(primary)?,
+            backups,
             log_replicas: self.log_replicas,
             preferred_primary: self.preferred_primary,
             committed: self
@@ -282,5 +287,128 @@ impl Patch {
             partitions.insert(partition, configuration);
         }
         Some(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Random, StoreInfo, StoreState};
+
+    const STORE_COUNT: u64 = 90;
+
+    fn create_map(partition_count: u64, random: &mut Random) -> ClusterMap {
+        let members: Vec<_> =
+            (0..STORE_COUNT).map(|_| Member { store: StoreId(random.draw_u64()), incarnation: 1 }).collect();
+        let create_record = |&member: &Member| {
+            (
+                member.store,
+                StoreRecord { member, boot_id: 1, info: StoreInfo::default(), state: StoreState::Active },
+            )
+        };
+        let create_configuration = |index: u64| {
+            let members = [0, 1, 2].map(|offset| members[((index + offset) % STORE_COUNT) as usize]);
+            Configuration {
+                epoch: Epoch(7),
+                primary_epoch: Epoch(5),
+                recovery_epoch: Epoch::NONE,
+                primary: members[0],
+                backups: members[1..].to_vec(),
+                log_replicas: Vec::new(),
+                targets: members.map(|member| member.store).to_vec(),
+                preferred_primary: None,
+                committed: EntryId { epoch: Epoch(5), version: Version(random.draw_below(1 << 40)) },
+                extensions: Extensions::default(),
+            }
+        };
+        let stores = members.iter().map(create_record).collect();
+        let partitions = (0..partition_count).map(create_configuration).collect();
+        ClusterMap { revision: 1, stores, partitions, ..ClusterMap::default() }
+    }
+
+    /// Returns the patch from `base` to `map`, after checking that it decodes to the records of `map`.
+    fn check_round_trip(base: &ClusterMap, map: &ClusterMap) -> Patch {
+        let stores =
+            Vec::from_iter(map.stores.keys().copied().filter(|id| base.stores.get(id) != map.stores.get(id)));
+        let is_changed =
+            |&partition: &PartitionId| base.find_configuration(partition) != Some(&map.partitions[partition]);
+        let patch = Patch::encode_changes(
+            base,
+            map,
+            &stores,
+            &Vec::from_iter(map.iter_partition_ids().filter(is_changed)),
+        );
+        let (mut records, mut decoded) = (ChangedRecords::default(), base.clone());
+        patch.decode_changes(base, &mut records).unwrap();
+        decoded.stores.extend(records.stores);
+        let mut partitions = BTreeMap::from_iter(base.iter_partition_ids().zip(decoded.partitions));
+        partitions.extend(records.partitions);
+        assert_eq!(
+            (&decoded.stores, &Vec::from_iter(partitions.into_values())),
+            (&map.stores, &map.partitions)
+        );
+        patch
+    }
+
+    fn change_random_field(map: &mut ClusterMap, random: &mut Random) {
+        let record = map.stores.values_mut().nth(random.draw_below(STORE_COUNT) as usize).unwrap();
+        let partition_index = random.draw_below(map.partitions.len() as u64) as usize;
+        let (configuration, member) = (&mut map.partitions[partition_index], record.member);
+        let (number, epoch) = (random.draw_u64() >> random.draw_below(64), Epoch(random.draw_below(20)));
+        let entry = EntryId { epoch, version: Version(number) };
+        match random.draw_below(13) {
+            0 => (record.member.incarnation, record.boot_id) = (number, random.draw_u64()),
+            1 => record.state = StoreState::Draining,
+            2 => record.info.zone = number.to_string(),
+            3 => configuration.epoch = epoch,
+            4 => (configuration.primary, configuration.primary_epoch) = (member, epoch),
+            5 => std::mem::swap(&mut configuration.primary, &mut configuration.backups[0]),
+            6 => configuration.backups.push(member),
+            7 => (configuration.targets[0], configuration.backups[0]) = (member.store, member),
+            8 => (configuration.log_replicas, configuration.recovery_epoch) = (vec![member.store], epoch),
+            9 => configuration.preferred_primary = Some(member.store),
+            10 => configuration.committed = entry,
+            11 => configuration.extensions.set(&RecoveryPoints(vec![RecoveryPoint {
+                member,
+                epoch,
+                last_entry: entry,
+            }])),
+            _ => configuration.extensions = Extensions::default().with(&crate::DeletionRevision(number)),
+        }
+    }
+
+    #[test]
+    fn random_changes_survive_the_encoding_and_a_truncated_patch_is_refused() {
+        for seed in 0..100 {
+            let mut random = Random::new(seed);
+            let mut map = create_map(1 + seed, &mut random);
+            check_round_trip(&ClusterMap::default(), &map);
+            for _ in 0..10 {
+                let base = map.clone();
+                (0..=random.draw_below(200)).for_each(|_| change_random_field(&mut map, &mut random));
+                let mut patch = check_round_trip(&base, &map);
+                let length = random.draw_below(patch.bytes.len() as u64) as usize;
+                patch.bytes.truncate(length);
+                assert!(patch.decode_changes(&base, &mut ChangedRecords::default()).is_none());
+            }
+        }
+    }
+
+    #[test]
+    fn restart_of_all_stores_takes_few_bytes_per_partition() {
+        let mut random = Random::new(1);
+        let base = create_map(2_048, &mut random);
+        let mut map = base.clone();
+        map.stores
+            .values_mut()
+            .for_each(|record| (record.member.incarnation, record.boot_id) = (2, random.draw_u64()));
+        for configuration in &mut map.partitions {
+            (configuration.epoch, configuration.primary_epoch) = (Epoch(8), Epoch(8));
+            configuration.committed.version.0 += random.draw_below(100);
+            configuration.primary.incarnation = 2;
+            configuration.backups.iter_mut().for_each(|backup| backup.incarnation = 2);
+        }
+        let byte_count = check_round_trip(&base, &map).bytes.len();
+        assert!(byte_count < 4 * map.partitions.len(), "the patch has {byte_count} bytes");
     }
 }

@@ -60,7 +60,7 @@ impl Extension for SupersededReplicas {
 }
 
 /// As an extension of a replica, the slots that a salvage has removed from it. They may extend beyond its partition.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RemovedSlots(pub Vec<Range<Slot>>);
 
 impl Extension for RemovedSlots {
@@ -68,7 +68,7 @@ impl Extension for RemovedSlots {
 }
 
 /// The extension of a heartbeat that describes the salvaged replicas among its positions.
-#[derive(Clone, Default, Serialize, Deserialize)]
+#[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SalvagedReplicas(pub BTreeMap<PartitionId, RemovedSlots>);
 
 impl Extension for SalvagedReplicas {

@@ -53,10 +53,14 @@ impl LinkChecks {
     /// Records the `report` in a heartbeat of `store`.
     pub fn record_report(&mut self, store: StoreId, report: Option<LinkReport>) {
         let LinkResults { reports, overdue_stores } = &mut self.results;
-        if reports.remove(&store).map(|old| old.check_id) != report.as_ref().map(|new| new.check_id) {
+        let check_id = report.as_ref().map(|report| report.check_id);
+        let former_report = match report {
+            Some(report) => reports.insert(store, report),
+            None => reports.remove(&store),
+        };
+        if former_report.map(|report| report.check_id) != check_id {
             overdue_stores.remove(&store);
         }
-        reports.extend(report.map(|report| (store, report)));
     }
 
     /// Returns whether `store` checks links, and has finished neither the check `check_id` nor a later one.

@@ -98,6 +98,20 @@ impl StoreActivity {
     }
 }
 
+/// Replaces `shared` unless it equals `value`. Most heartbeats repeat the previous one, and each allocation is a cache miss.
+fn update_shared_value<T: PartialEq>(shared: &mut Arc<T>, value: T) {
+    if **shared != value {
+        *shared = Arc::new(value);
+    }
+}
+
+/// Replaces `shared` unless both it and `values` are empty.
+fn update_shared_slice<T>(shared: &mut Arc<[T]>, values: Vec<T>) {
+    if !shared.is_empty() || !values.is_empty() {
+        *shared = values.into();
+    }
+}
+
 /// One store, as a background job sees it.
 #[derive(Clone)]
 pub struct StoreView {
@@ -249,16 +263,16 @@ impl Liveness {
         let mut positions = heartbeat.positions;
         positions.sort_by_key(|position| position.partition);
         let mut is_urgent = !positions.is_empty();
-        activity.positions = positions.into();
+        update_shared_slice(&mut activity.positions, positions);
         activity.cpu_deficit = heartbeat.extensions.get().ok().flatten().unwrap_or_default();
         is_urgent |= activity.cpu_deficit >= CpuDeficit::STARVED && !activity.report.primaries.is_empty();
-        activity.log_details = Arc::new(heartbeat.log_details);
-        activity.log_suffixes = Arc::new(heartbeat.log_suffixes.into_iter().collect());
+        update_shared_value(&mut activity.log_details, heartbeat.log_details);
+        update_shared_value(&mut activity.log_suffixes, heartbeat.log_suffixes.into_iter().collect());
         if let Ok(salvaged) = heartbeat.extensions.get() {
-            activity.salvaged = Arc::new(salvaged.unwrap_or_default());
+            update_shared_value(&mut activity.salvaged, salvaged.unwrap_or_default());
         }
         activity.positions_revision = heartbeat.positions_revision;
-        activity.unsynced_partitions = heartbeat.unsynced_partitions.into();
+        update_shared_slice(&mut activity.unsynced_partitions, heartbeat.unsynced_partitions);
         if let Some(mut report) = heartbeat.report {
             report.primaries.sort_by_key(|primary| primary.partition);
             activity.is_blocked = report.primaries.iter().any(|primary| !primary.failed_stores.is_empty());
@@ -268,7 +282,7 @@ impl Liveness {
             activity.report_sent_at = heartbeat.sent_at;
             activity.report = report.clone();
             if let Ok(superseded) = heartbeat.extensions.get::<SupersededReplicas>() {
-                activity.superseded = superseded.unwrap_or_default().0.into();
+                update_shared_slice(&mut activity.superseded, superseded.unwrap_or_default().0);
             }
             if is_full_interval {
                 activity.record_load(heartbeat.backup_read_rate, &heartbeat.extensions);

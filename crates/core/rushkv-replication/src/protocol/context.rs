@@ -127,13 +127,12 @@ impl Context {
     }
 
     /// Returns how long a read waits for `peer` before the manager is asked too. On a busy machine, round trips often exceed
-    /// any multiple of their floor.
+    /// any multiple of their floor. A slow manager is asked later, because it gains less and may be overloaded.
     pub fn get_answer_timeout(&self, peer: PeerIndex) -> Duration {
         let (peer, now) = (&self.peers[peer], self.get_run_time());
-        let window = &peer.monitor.window;
-        MIN_ANSWER_TIMEOUT
-            + peer.get_max_frame_delay(now)
-            + (window.get_floor() * 3).max(window.get_tail(now))
+        let (floor, tail) = (peer.monitor.window.get_floor(), peer.monitor.window.get_tail(now));
+        let manager_tail = self.manager.window.get_tail(now).min(tail);
+        MIN_ANSWER_TIMEOUT + peer.get_max_frame_delay(now) + (floor * 3).max(tail + manager_tail)
     }
 
     /// Returns whether `peer` has left the read of `arrival`, or a probe, unanswered for that long.

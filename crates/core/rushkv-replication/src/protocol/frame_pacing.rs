@@ -23,7 +23,7 @@ pub(crate) fn compute_max_delay(floor: Duration, tail: Duration) -> Duration {
     if floor < MIN_ROUND_TRIP {
         return Duration::ZERO;
     }
-    (tail.saturating_sub(floor * CONGESTION_FACTOR) / 2).min(floor * CONGESTION_FACTOR).min(MAX_DELAY)
+    tail.saturating_sub(floor * CONGESTION_FACTOR).min(floor * CONGESTION_FACTOR).min(MAX_DELAY)
 }
 
 /// Decides when the next frame to one peer may leave.
@@ -78,7 +78,7 @@ mod tests {
         for (floor_us, tail_us, expected_us) in [
             (80, 20_000, 0),
             (1_000, 3_000, 0),
-            (1_000, 6_000, 1_000),
+            (1_000, 6_000, 2_000),
             (2_000, 40_000, 8_000),
             (50_000, 400_000, 10_000),
         ] {
