@@ -223,7 +223,9 @@ impl Outliers {
         let unsaturated_median = find_normal_median(|sample| sample.has_spare_cpu());
         for sample in samples {
             if sample.deficit >= CpuDeficit::STARVED {
+                // The threads of a copy can cause the wait too, and an exclusion would abort it.
                 let may_exclude = sample.deficit >= CpuDeficit::LASTING
+                    && sample.primaries.iter().all(|primary| primary.copies.is_empty())
                     && sample.get_total_rate() <= unstarved_median.get_total_rate() * HOT_RATE_FACTOR;
                 self.limit_store(sample, 0, may_exclude, samples, now);
             } else if sample.is_saturated

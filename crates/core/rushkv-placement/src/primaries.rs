@@ -7,15 +7,20 @@
 //! checks that no store on the path ends above a load ceiling.
 
 use std::cmp::Reverse;
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
-use crate::MoveReason;
+use rushkv_types::StoreState;
+
 use crate::model::Model;
+use crate::{Availability, GroupId, MoveReason};
 
 /// The load limit, relative to the larger of the mean store load and the hottest partition.
 const LIMIT_PERCENT: u64 = 104;
 /// A store is relieved only when it exceeds the limit by this margin. It then sheds down to the limit.
 const TRIGGER_PERCENT: u64 = 103;
+/// In an [incomplete group](list_incomplete_groups), a store must exceed the trigger, or the least count, by this further share.
+const INCOMPLETE_LOAD_MARGIN_PERCENT: u64 = 25;
+const INCOMPLETE_COUNT_MARGIN_PERCENT: usize = 40;
 /// If the limit is out of reach, a path must still lower the store's load by this share of the limit.
 const MIN_GAIN_PERCENT: u64 = 2;
 /// Below this rate on every store, measured load is noise and only the counts matter.
@@ -36,13 +41,14 @@ type Hop = (usize, usize);
 enum Goal {
     /// End at any store that can absorb the load. The first partition must carry at least `min_load`.
     ShedLoad { min_load: u64 },
-    /// End at a store with at least two primaries fewer than the source.
-    ShedCount,
+    /// End at a store with at least `min_gap` primaries fewer than the source.
+    ShedCount { min_gap: usize },
 }
 
 struct Balancer<'a> {
     model: &'a mut Model,
     limit: u64,
+    incomplete_groups: BTreeSet<Option<GroupId>>,
     free_swap_count: usize,
     /// The swaps that are in progress or ready, by receiving store.
     incoming_counts: Vec<usize>,
@@ -60,15 +66,24 @@ pub fn balance_primaries(model: &mut Model) {
         .for_each(|store| incoming_counts[store] += 1);
     let swap_count = incoming_counts.iter().sum();
     let free_swap_count = MAX_CONCURRENT_SWAP_COUNT.saturating_sub(swap_count);
-    let mut balancer =
-        Balancer { model, limit: u64::MAX, free_swap_count, incoming_counts, examined_count: 0 };
+    let incomplete_groups = list_incomplete_groups(model);
+    let mut balancer = Balancer {
+        model,
+        limit: u64::MAX,
+        incomplete_groups,
+        free_swap_count,
+        incoming_counts,
+        examined_count: 0,
+    };
     (0..balancer.model.stores.len()).for_each(|store| balancer.enforce_primary_limit(store));
     (0..balancer.model.stores.len()).for_each(|store| balancer.fill_primary_limit(store));
     let limit = compute_load_limit(balancer.model, &stores);
     balancer.limit = limit;
     stores.sort_by_key(|store| Reverse(balancer.model.stores[*store].load));
     for &store in &stores {
-        if is_overloaded(balancer.model.stores[store].load, limit) {
+        let margin_percent =
+            if balancer.is_in_incomplete_group(store) { INCOMPLETE_LOAD_MARGIN_PERCENT } else { 0 };
+        if is_overloaded(balancer.model.stores[store].load * 100 / (100 + margin_percent), limit) {
             balancer.shed_load(store);
         }
     }
@@ -81,7 +96,11 @@ pub fn copy_hot_partitions(model: &mut Model) {
     let mut stores = list_receivers(model);
     let limit = compute_load_limit(model, &stores);
     stores.sort_by_key(|store| model.stores[*store].load);
+    let incomplete_groups = list_incomplete_groups(model);
     while let Some(source) = stores.pop().filter(|store| is_overloaded(model.stores[*store].load, limit)) {
+        if incomplete_groups.contains(&model.stores[source].group) {
+            continue;
+        }
         let min_gain = get_min_gain(limit);
         let ceiling = model.stores[source].load - min_gain;
         let mut indexes = model.stores[source].primaries.clone();
@@ -117,6 +136,17 @@ pub fn compute_max_load(model: &Model) -> u64 {
     compute_load_limit(model, &list_receivers(model)).saturating_mul(TRIGGER_PERCENT) / 100
 }
 
+/// Returns the groups with a store that accepts no primaries now, but is expected to later. Its return would undo the swaps
+/// and copies that spread its primaries further.
+fn list_incomplete_groups(model: &Model) -> BTreeSet<Option<GroupId>> {
+    let stores = model.stores.iter().filter(|store| {
+        store.state == StoreState::Active
+            && store.availability != Availability::Lost
+            && !store.accepts_primaries()
+    });
+    stores.map(|store| store.group).collect()
+}
+
 fn list_receivers(model: &Model) -> Vec<usize> {
     (0..model.stores.len()).filter(|store| model.stores[*store].accepts_primaries()).collect()
 }
@@ -145,6 +175,10 @@ fn get_min_gain(limit: u64) -> u64 {
 }
 
 impl Balancer<'_> {
+    fn is_in_incomplete_group(&self, store: usize) -> bool {
+        self.incomplete_groups.contains(&self.model.stores[store].group)
+    }
+
     /// Passes the hottest primaries of `source` to their least loaded backups, until it is within its limit. One that exceeds the
     /// mean load of a store goes last, because it would saturate its next primary too.
     fn enforce_primary_limit(&mut self, source: usize) {
@@ -213,7 +247,12 @@ impl Balancer<'_> {
             let lowest_count = stores.iter().map(get_count).min().unwrap_or(0);
             let source = sources.iter().copied().max_by_key(get_count);
             let Some(source) = source.filter(|source| get_count(source) >= lowest_count + 2) else { return };
-            match self.find_path(source, Goal::ShedCount, self.limit) {
+            let mean_count = self.model.partitions.len() / stores.len();
+            let margin = (mean_count * INCOMPLETE_COUNT_MARGIN_PERCENT).div_ceil(100);
+            let min_gap = 2 + if self.is_in_incomplete_group(source) { margin } else { 0 };
+            let goal =
+                Some(Goal::ShedCount { min_gap }).filter(|_| get_count(&source) >= lowest_count + min_gap);
+            match goal.and_then(|goal| self.find_path(source, goal, self.limit)) {
                 Some(path) => self.record_path(&path, MoveReason::PrimaryCount),
                 None => sources.retain(|store| *store != source),
             }
@@ -253,7 +292,7 @@ impl Balancer<'_> {
                 (Some(index), _) => (stores[store].load + partitions[index].load)
                     .saturating_sub(ceiling.max(stores[store].load)),
                 (None, Goal::ShedLoad { min_load }) => min_load,
-                (None, Goal::ShedCount) => 0,
+                (None, Goal::ShedCount { .. }) => 0,
             };
             let mut best: Option<((u64, u64), Hop)> = None;
             for &index in &stores[store].primaries {
@@ -304,9 +343,9 @@ impl Balancer<'_> {
             Goal::ShedLoad { .. } => {
                 Some((source.load.saturating_sub(load).max(receiver.load + load), receiver.load))
             }
-            Goal::ShedCount => {
+            Goal::ShedCount { min_gap } => {
                 let count = receiver.primaries.len();
-                (count + 2 <= source.primaries.len()).then_some((count as u64, load))
+                (count + min_gap <= source.primaries.len()).then_some((count as u64, load))
             }
         }
     }

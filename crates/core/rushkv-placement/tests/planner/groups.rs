@@ -250,3 +250,22 @@ fn lose_store(fleet: &mut Fleet, index: usize) -> Totals {
     fleet.availability.insert(fleet.stores[index], Availability::Lost);
     fleet.run_until_settled()
 }
+
+#[test]
+fn brief_absence_of_a_store_causes_only_the_swaps_of_its_own_primaries() {
+    for operation_rate in [0, 400] {
+        let mut fleet = Fleet::with_groups(1, (63, 441), (3, 1), 9);
+        fleet.loads.iter_mut().for_each(|load| load.operation_rate = operation_rate);
+        fleet.run_until_settled();
+        let (mut swap_count, mut copy_count) = (0, 0);
+        for store in fleet.stores.clone().into_iter().take(20) {
+            for availability in [Availability::Absent, Availability::Unstable, Availability::Stable] {
+                fleet.availability.insert(store, availability);
+                let totals = fleet.run_until_settled();
+                (swap_count, copy_count) = (swap_count + totals.swap_count, copy_count + totals.copy_count);
+            }
+        }
+        assert_eq!((copy_count, fleet.compute_count_spreads().0), (0, 0));
+        assert!(swap_count <= 20 * 8, "{swap_count} swaps at {operation_rate} ops/s per partition");
+    }
+}
