@@ -124,6 +124,8 @@ pub struct Partition {
     /// All members, and evicted stores that kept the data.
     pub holders: StoreList,
     pub primary: usize,
+    /// The primary has not restarted or been removed, although it may be absent or unfit.
+    pub is_primary_verified: bool,
     pub preferred: Option<usize>,
     pub load: u64,
     pub size_bytes: u64,
@@ -373,6 +375,7 @@ impl Model {
             epoch: configuration.epoch,
             targets: configuration.targets.iter().copied().map(find_store).collect(),
             primary: find_store(configuration.primary.store),
+            is_primary_verified: input.map.is_current(configuration.primary),
             preferred: configuration.preferred_primary.map(find_store),
             load: load.operation_rate,
             size_bytes: load.size_bytes,

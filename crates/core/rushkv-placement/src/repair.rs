@@ -19,7 +19,7 @@ const MIN_WORKING_COUNT: usize = 2;
 const MASS_FAILURE_COUNT: usize = 3;
 const MASS_FAILURE_PERCENT: usize = 15;
 
-/// Plans the repair of every partition that has a working member, fewest members first.
+/// Plans the repair of every partition that has a member which can admit others, fewest members first.
 pub fn repair_partitions(model: &mut Model) {
     model.plan.is_repair_suspended = detect_mass_failure(model);
     let is_intact = |index: usize| {
@@ -29,8 +29,14 @@ pub fn repair_partitions(model: &mut Model) {
             && partition.targets.len() == REPLICA_COUNT
             && partition.targets.iter().all(|store| model.stores[*store].accepts_repairs())
     };
+    // An unfit primary does not count as working, but needs a target in order to hand over.
+    let can_admit = |partition: &Partition| {
+        let needs_target = !partition.failed_stores.is_empty()
+            || partition.targets.iter().any(|store| model.stores[*store].is_gone());
+        !partition.members.is_empty() || partition.is_primary_verified && needs_target
+    };
     let mut indexes: Vec<_> = (0..model.partitions.len())
-        .filter(|index| !is_intact(*index) && !model.partitions[*index].members.is_empty())
+        .filter(|index| !is_intact(*index) && can_admit(&model.partitions[*index]))
         .collect();
     indexes.sort_by_key(|index| model.partitions[*index].members.len());
     for index in indexes {
