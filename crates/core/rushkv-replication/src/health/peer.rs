@@ -224,6 +224,11 @@ impl PeerMonitor {
         self.active_until = (self.active_until.max(now) + activity).min(now + idle_timeout);
     }
 
+    /// Keeps the pair active until `time`, so that the peer notices a failure of this server.
+    pub fn extend_activity(&mut self, time: RunTime) {
+        self.active_until = self.active_until.max(time);
+    }
+
     #[inline]
     pub fn is_active(&self, now: RunTime) -> bool {
         now <= self.active_until && self.active_until != RunTime::default()

@@ -46,6 +46,8 @@ pub(crate) struct ServerHealth {
     /// The same for a full disk.
     pub has_full_peer: bool,
     pub has_watched_peer: bool,
+    /// The latest request of a stock client, until the idle timeout has passed.
+    pub stock_request_at: Option<RunTime>,
     /// A primary has found a late member or disk since the last classification.
     pub has_new_lag: bool,
 }

@@ -43,6 +43,7 @@ impl Replicator {
             }
             self.run_housekeeping();
         }
+        self.keep_backup_watching();
         self.update_health();
         self.measure_memory_use();
         self.tick_replicas();
@@ -61,6 +62,25 @@ impl Replicator {
                 || (self.is_shutdown_complete() && !self.context.health.is_marking_damage))
         {
             host.stop_node(Err(error.to_string()));
+        }
+    }
+
+    /// Records a request of a stock client. Such a client tells no backup when this server stops answering.
+    #[inline]
+    pub fn record_stock_request(&mut self) {
+        self.context.health.stock_request_at = Some(self.context.get_run_time());
+    }
+
+    /// Keeps one backup active while stock clients use this server. It spreads its suspicion to the idle ones.
+    fn keep_backup_watching(&mut self) {
+        let context = &mut self.context;
+        let (now, idle_timeout) = (context.get_run_time(), context.settings.timeouts.idle_timeout);
+        context.health.stock_request_at.take_if(|time| now - *time >= idle_timeout);
+        let Some(request_time) = context.health.stock_request_at else { return };
+        let primaries = self.replicas.iter().filter_map(Replica::as_primary);
+        let mut backups = primaries.flat_map(|primary| primary.iter_required());
+        if let Some(backup) = backups.find(|backup| backup.get_health(context).is_working()) {
+            context.peers[backup.peer].monitor.extend_activity(request_time + idle_timeout);
         }
     }
 

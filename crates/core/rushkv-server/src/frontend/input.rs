@@ -220,9 +220,10 @@ impl Server {
                     Ok(command) => {
                         let started_at = self.now;
                         let result = self.execute_command(host, caller, command, &frame);
-                        self.clients.scheduler.has_read |= !command.is_write()
-                            && command.spec.is_executable()
-                            && command.arguments.len() > 1;
+                        if command.spec.is_executable() && command.arguments.len() > 1 {
+                            self.clients.scheduler.has_read |= !command.is_write();
+                            self.replicator.record_stock_request();
+                        }
                         self.record_usage(caller, &[command], length, started_at);
                         result
                     }

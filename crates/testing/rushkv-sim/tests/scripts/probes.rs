@@ -5,6 +5,7 @@ use std::rc::Rc;
 
 use rushkv_sim::plan::FaultKind;
 use rushkv_types::frame::{FrameKind, split_frame};
+use rushkv_types::{PartitionId, compute_slot, get_partition};
 
 use crate::harness::{Script, run_adjusted_script, run_script};
 
@@ -66,6 +67,33 @@ fn failure_that_one_pair_detects_replaces_the_idle_primaries_of_its_server() {
                 configurations.all(|configuration| !configuration.contains_store(primary.store))
             });
             assert!(elapsed_ms <= 70, "the last partition lost the server after {elapsed_ms} ms");
+        },
+    );
+}
+
+#[test]
+fn one_backup_watches_a_server_with_sparse_requests_of_stock_clients() {
+    run_adjusted_script(
+        |plan| plan.topology.partition_count = 12,
+        |script| {
+            script.run_for(IDLE_DURATION_MS);
+            let (machine, primary) = (script.get_primary(), script.get_configuration().primary);
+            let (session, frame_count) = (script.open_session(machine), count_peer_frames(script));
+            let mut keys = (0..).map(|index| format!("key:{index}"));
+            let key = keys
+                .find(|key| get_partition(compute_slot(key.as_bytes()), 12) == PartitionId::FIRST)
+                .unwrap();
+            for _ in 0..4 {
+                assert_eq!(script.execute_in_session(session, &format!("EXISTS {key}")), "0");
+                script.run_for(500);
+            }
+            assert!(frame_count.get() <= 2 * 150, "{frame_count:?} frames in 2 s");
+            script.inject_fault(&[machine], FaultKind::Freeze, 1_000);
+            let elapsed_ms = script.wait_until(|script| {
+                let mut configurations = script.simulation.cluster.map.partitions.iter();
+                configurations.all(|configuration| configuration.primary != primary)
+            });
+            assert!(elapsed_ms <= 80, "the last partition lost its primary after {elapsed_ms} ms");
         },
     );
 }
