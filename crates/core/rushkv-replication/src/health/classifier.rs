@@ -41,7 +41,7 @@ impl Health {
 pub(crate) struct HealthRecord {
     pub health: Health,
     failed_at: RunTime,
-    recovered_at: RunTime,
+    recovered_at: Option<RunTime>,
     backoff: Backoff,
     flapping_until: RunTime,
 }
@@ -52,10 +52,9 @@ impl HealthRecord {
         (!self.health.is_working()).then(|| now - self.failed_at)
     }
 
-    /// Returns whether the resource has failed repeatedly, and its latest failure lasts or has ended within `period`.
-    pub fn is_relapsing(&self, period: Duration, now: RunTime) -> bool {
-        self.backoff.count_failures(&FLAP_RULE, now) >= FLAP_RULE.free_count
-            && (!self.health.is_working() || now - self.recovered_at <= period)
+    /// Returns whether a failure lasts, or has ended within `period`.
+    pub fn has_failed_within(&self, period: Duration, now: RunTime) -> bool {
+        !self.health.is_working() || self.recovered_at.is_some_and(|time| now - time <= period)
     }
 
     /// Records a classification. If the resource has resumed working, returns how long it had failed.
@@ -68,7 +67,7 @@ impl HealthRecord {
         let failure_duration = self.get_failure_duration(now).filter(|_| observed.is_working());
         if failure_duration.is_some() {
             self.backoff.record_failure(&FLAP_RULE, now);
-            self.recovered_at = now;
+            self.recovered_at = Some(now);
             self.flapping_until = now + self.backoff.compute_delay(&FLAP_RULE, takeover_delay, now);
         } else if self.health.is_working() {
             self.failed_at = now;

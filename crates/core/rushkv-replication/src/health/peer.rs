@@ -25,6 +25,8 @@ const USE_MERGE_PERIOD: Duration = Duration::from_millis(12);
 /// A silence is unusual from this multiple of the mean gap between frames, and from this multiple of the peak latency.
 const GAP_FACTOR: u32 = 8;
 const PEAK_FACTOR: u32 = 3;
+/// Queues grow with the round trip, so a chronic stall must exceed this multiple of the floor too.
+const STALL_FLOOR_FACTOR: u32 = 8;
 /// The inverse weight of a new gap in the mean.
 const GAP_WINDOW: u32 = 16;
 const MAX_PROBE_INTERVAL: Duration = Duration::from_millis(200);
@@ -157,7 +159,7 @@ impl PeerMonitor {
             if latency > self.window.get_floor() + self.timeout * 3 / 4 {
                 self.settles_at = clock.run_time + self.timeout / 2;
             }
-            if latency > self.window.get_floor() + self.stall_latency * 3 / 2
+            if latency > self.window.get_floor() * STALL_FLOOR_FACTOR + self.stall_latency * 3 / 2
                 && !(self.report.is_saturated || self.has_local_stall_cause)
             {
                 self.stall_history.record_stall(clock.run_time);

@@ -159,13 +159,13 @@ fn choose_role_swap(view: &PrimaryView<'_>, must_leave: bool) -> Option<Change> 
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct BackupView {
     pub primary_health: Health,
-    /// The primary reports that it is unfit, or that its link to the managers fails.
+    /// The primary reports that it is unfit, or that its link to the managers fails while that of this server works.
     pub is_primary_stuck: bool,
     /// The number of backups that should propose themselves before this one.
     pub succession_index: u32,
     /// The timeout of the primary.
     pub timeout: Duration,
-    /// The link of this server to the managers fails too, so the cause is probably theirs.
+    /// No manager has answered for a while, which also explains why the primary reaches none.
     pub is_manager_lost: bool,
     /// This server is fit, is not receiving a snapshot from the primary, and has not just tried as a log replica.
     pub can_relieve_primary: bool,

@@ -45,9 +45,16 @@ impl Context {
             && self.health.needed_manager_at.is_some_and(|time| now - time <= delay)
     }
 
-    /// Returns whether the link to the managers keeps failing. The dense frames of a busy pair hide a lossy link from both servers.
-    pub fn is_losing_heartbeats(&self) -> bool {
-        self.health.manager.is_relapsing(self.settings.timeouts.takeover_delay, self.get_run_time())
+    /// Returns whether the link to the managers keeps losing frames. The dense frames of a busy pair hide that from both servers.
+    fn is_losing_heartbeats(&self) -> bool {
+        let (now, period) = (self.get_run_time(), self.settings.timeouts.takeover_delay);
+        self.manager.has_repeated_losses(now) && self.health.manager.has_failed_within(period, now)
+    }
+
+    /// Returns whether the link to the managers has failed recently. A fault of the leader hits only some servers each time, so a
+    /// single failure here must outweigh several at a peer.
+    pub fn has_recent_manager_failure(&self) -> bool {
+        self.health.manager.has_failed_within(self.settings.timeouts.takeover_delay * 4, self.get_run_time())
     }
 
     pub fn build_self_report(&self) -> SelfReport {
@@ -234,9 +241,8 @@ impl Context {
         let (now, timeouts) = (self.get_run_time(), self.settings.timeouts);
         let (mut has_changes, mut watched_count, mut late_count) = (false, 0, 0);
         (self.health.has_backlogged_peer, self.health.has_full_peer) = (false, false);
-        let has_local_stall_cause = self.health.saturation.is_saturated(now)
-            || !self.is_manager_responsive()
-            || self.is_losing_heartbeats();
+        let has_local_stall_cause =
+            self.health.saturation.is_saturated(now) || self.has_recent_manager_failure();
         for position in 0..self.peers.linked.len() {
             let index = self.peers.linked[position];
             let monitor = &self.peers[index].monitor;

@@ -200,11 +200,11 @@ impl Follower {
             && state.divergence.is_none();
         let describe_view = |succession_index| BackupView {
             primary_health: peer.health,
-            is_primary_stuck: peer.monitor.report.is_unfit || peer.monitor.report.is_isolated,
+            is_primary_stuck: peer.monitor.report.is_unfit
+                || peer.monitor.report.is_isolated && !context.has_recent_manager_failure(),
             succession_index,
             timeout: peer.monitor.timeout,
-            is_manager_lost: health.manager.get_failure_duration(now) > Some(timeouts.takeover_delay / 2)
-                || context.is_losing_heartbeats(),
+            is_manager_lost: health.manager.get_failure_duration(now) > Some(timeouts.takeover_delay / 2),
             can_relieve_primary: health.unfit_since.is_none()
                 && !has_handed_back(state, now)
                 && self.copy.as_ref().is_none_or(|copy| now - copy.received_at > timeouts.takeover_delay),

@@ -411,3 +411,20 @@ fn idle_backup_that_reaches_no_manager_takes_over_and_admits_a_new_target() {
         },
     );
 }
+
+#[test]
+fn manager_leader_that_stalls_repeatedly_causes_no_failover() {
+    let add_servers = |plan: &mut Plan| (plan.topology.server_count, plan.topology.partition_count) = (9, 27);
+    run_adjusted_script(add_servers, |script| {
+        script.run_for(3_000);
+        let servers: Vec<_> = script.simulation.cluster.get_servers().collect();
+        let failover_count = script.count_probe("replication_failover_proposed");
+        script.set_load_enabled(true);
+        for _ in 0..3 {
+            script.impair_link(&MANAGERS, &servers, LinkEffect::Hold, 250);
+            script.run_for(770);
+        }
+        script.run_for(2_000);
+        assert_eq!(script.count_probe("replication_failover_proposed"), failover_count);
+    });
+}
