@@ -10,7 +10,7 @@ use rushkv_types::{Duration, Instant, PartitionId, Version};
 use serde::{Deserialize, Serialize};
 
 use super::classifier::{Baseline, Health, HealthRecord, classify_resource};
-use super::stalls::StallHistory;
+use super::stalls::{StallHistory, StallPeak};
 use super::tail::LatencyTail;
 use super::window::LatencyWindow;
 use crate::clock::{Clock, RunTime};
@@ -29,6 +29,7 @@ const PEAK_FACTOR: u32 = 3;
 const STALL_FLOOR_FACTOR: u32 = 8;
 /// The inverse weight of a new gap in the mean.
 const GAP_WINDOW: u32 = 16;
+const MIN_SPARSE_GAP: Duration = Duration::from_millis(12);
 const MAX_PROBE_INTERVAL: Duration = Duration::from_millis(200);
 /// A peer that is not linked counts in the comparison of latencies for this long after a backup has probed it.
 const REFERENCE_LIFETIME: Duration = Duration::from_secs(2);
@@ -92,6 +93,7 @@ pub(crate) struct PeerMonitor {
     /// Stalls are too rare for the window's tail, but each would cost the peer its roles.
     stalls: LatencyTail<2, 500>,
     stall_history: StallHistory,
+    pub stall_peak: StallPeak,
     /// This server is saturated or its link to the manager fails, so it may cause the stalls itself.
     pub has_local_stall_cause: bool,
     /// Until then the answers that a stall has held are still arriving, from other peers too if the stall was local.
@@ -169,6 +171,9 @@ impl PeerMonitor {
             } else {
                 let is_stall = latency > self.stall_latency && self.window.get_latest().is_some();
                 self.stalls.record_sample(if is_stall { latency } else { Duration::ZERO }, clock.run_time);
+                if is_stall && !self.report.is_saturated {
+                    self.stall_peak.record_stall(latency, clock.run_time);
+                }
                 self.window.record_sample(latency, clock.run_time);
             }
         }
@@ -178,6 +183,11 @@ impl PeerMonitor {
     /// Returns the latency that the peer has reached repeatedly.
     pub fn get_recurring_latency(&self, now: RunTime) -> Duration {
         self.window.get_tail(now).max(self.stalls.get_latency(now))
+    }
+
+    /// Returns whether the pair exchanges so few frames that its tail misses most stalls.
+    pub fn is_sparse(&self) -> bool {
+        self.mean_gap >= MIN_SPARSE_GAP
     }
 
     /// Returns the latest round trip if a local backup has recently probed the peer. The floor of so few samples is zero or outdated.

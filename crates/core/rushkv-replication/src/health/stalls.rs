@@ -1,6 +1,7 @@
-//! Detects a link that stalls most of the time, as one that pauses or loses packets does.
+//! The stalls of one link: whether they are chronic, and how long they have been.
 //!
-//! Its floor is normal, and its timeout grows until it outlasts the stalls. See `journal/gray-failures.md`.
+//! A link that pauses or loses packets has a normal floor, and its timeout grows until it outlasts the stalls. A link with little
+//! traffic has too few samples to learn a timeout. See `journal/failure-detection.md` and `journal/timeouts.md`.
 
 use rushkv_types::Duration;
 
@@ -10,6 +11,33 @@ const PERIOD: Duration = Duration::from_millis(250);
 /// The stalls are chronic from this many of the last eight periods with a stall, until fewer than the second count remain.
 const ONSET_PERIOD_COUNT: u32 = 6;
 const MIN_PERIOD_COUNT: u32 = 2;
+
+/// A [`StallPeak`] falls to zero within this time, unless it recurs.
+const PEAK_LIFETIME: Duration = Duration::from_secs(120);
+
+/// The longest stall of the last minutes.
+#[derive(Debug, Default)]
+pub(crate) struct StallPeak {
+    latency: Duration,
+    recorded_at: RunTime,
+}
+
+impl StallPeak {
+    pub fn record_stall(&mut self, latency: Duration, now: RunTime) {
+        if latency >= self.get_latency(now) {
+            *self = Self { latency, recorded_at: now };
+        }
+    }
+
+    pub fn get_latency(&self, now: RunTime) -> Duration {
+        let remaining_ms = PEAK_LIFETIME.saturating_sub(now - self.recorded_at).as_millis() as u32;
+        if self.latency.is_zero() {
+            Duration::ZERO
+        } else {
+            self.latency * remaining_ms / PEAK_LIFETIME.as_millis() as u32
+        }
+    }
+}
 
 #[derive(Debug, Default)]
 pub(crate) struct StallHistory {

@@ -99,6 +99,17 @@ impl Context {
             .max(self.health.common_timeout)
     }
 
+    /// Returns the least timeout of a sparse pair, from the stalls that two peers have had. A needless failover costs the same at
+    /// any traffic, but a late one delays few requests of such a pair.
+    fn compute_sparse_timeout(&self) -> Duration {
+        let peaks =
+            self.peers.iter_linked().map(|peer| peer.monitor.stall_peak.get_latency(self.get_run_time()));
+        let (_, second_peak) = peaks.fold((Duration::ZERO, Duration::ZERO), |(first, second), peak| {
+            (first.max(peak), second.max(first.min(peak)))
+        });
+        (second_peak * 2).min(self.settings.timeouts.max_failure_timeout * 2)
+    }
+
     /// Returns the upper bound of the timeouts on a fast network.
     pub fn get_max_timeout(&self) -> Duration {
         self.settings.timeouts.max_failure_timeout
@@ -243,10 +254,12 @@ impl Context {
         (self.health.has_backlogged_peer, self.health.has_full_peer) = (false, false);
         let has_local_stall_cause =
             self.health.saturation.is_saturated(now) || self.has_recent_manager_failure();
+        let sparse_timeout = self.compute_sparse_timeout();
         for position in 0..self.peers.linked.len() {
             let index = self.peers.linked[position];
             let monitor = &self.peers[index].monitor;
-            let timeout = self.compute_peer_timeout(monitor);
+            let min_timeout = if monitor.is_sparse() { sparse_timeout } else { Duration::ZERO };
+            let timeout = self.compute_peer_timeout(monitor).max(min_timeout);
             // A peer that has not been measured may have to receive its map, and to connect.
             let allowance = match monitor.window.get_latest() {
                 Some(_) => Duration::ZERO,

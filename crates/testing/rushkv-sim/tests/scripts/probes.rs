@@ -3,7 +3,8 @@
 use std::cell::Cell;
 use std::rc::Rc;
 
-use rushkv_sim::plan::FaultKind;
+use rushkv_sim::driver::LinkEffect;
+use rushkv_sim::plan::{FaultKind, Plan};
 use rushkv_types::frame::{FrameKind, split_frame};
 use rushkv_types::{PartitionId, compute_slot, get_partition};
 
@@ -96,4 +97,31 @@ fn one_backup_watches_a_server_with_sparse_requests_of_stock_clients() {
             assert!(elapsed_ms <= 80, "the last partition lost its primary after {elapsed_ms} ms");
         },
     );
+}
+
+#[test]
+fn pairs_with_sparse_traffic_learn_their_timeout_from_the_stalls_of_other_peers() {
+    let add_servers = |plan: &mut Plan| {
+        (plan.topology.server_count, plan.topology.partition_count) = (9, 27);
+        (plan.load.burst_interval_us, plan.load.hash_key_count) = (20_000, 64);
+    };
+    run_adjusted_script(add_servers, |script| {
+        let servers: Vec<_> = script.simulation.cluster.get_servers().collect();
+        let machines: Vec<_> = (0..script.simulation.world.machines.len()).collect();
+        script.set_load_enabled(true);
+        let mut count_needless_changes = |round_count: usize| {
+            let count_changes = |script: &Script| {
+                script.count_probe("replication_failover_proposed")
+                    + script.count_probe("replication_eviction_proposed")
+            };
+            let earlier_count = count_changes(script);
+            for &server in servers.iter().cycle().take(round_count * servers.len()) {
+                script.impair_link(&[server], &machines, LinkEffect::Hold, 70);
+                script.run_for(2_000);
+            }
+            count_changes(script) - earlier_count
+        };
+        assert!(count_needless_changes(2) > 0);
+        assert_eq!(count_needless_changes(1), 0);
+    });
 }
