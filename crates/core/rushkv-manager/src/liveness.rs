@@ -31,6 +31,9 @@ const MIN_OUTLIER_OBSERVATION: Duration = Duration::from_secs(3);
 const MIN_STOPPED_SILENCE: Duration = Duration::from_secs(1);
 /// Faults within this time of the previous one count as the same fault.
 const FAULT_MERGE_WINDOW: Duration = Duration::from_secs(1);
+/// A fault lengthens the stability period only if the store has been stable for less than this. On machines that stall, each
+/// has a failover every few minutes.
+const RELAPSE_WINDOW: Duration = Duration::from_secs(20);
 /// One fault is forgotten for each period of this length without a fault.
 const FAULT_DECAY_PERIOD: Duration = Duration::from_secs(120);
 /// Limits the stability period to 128 times its base.
@@ -400,7 +403,9 @@ impl Liveness {
         let stability_period = self.stability_period;
         let activity = self.get_activity(store);
         if activity.fault_count == 0 || now - activity.fault_at >= FAULT_MERGE_WINDOW {
-            activity.fault_count = MAX_FAULT_COUNT.min(activity.count_recent_faults(now) + 1);
+            let is_relapse = now - activity.stable_at < RELAPSE_WINDOW;
+            activity.fault_count =
+                (activity.count_recent_faults(now) + u32::from(is_relapse)).clamp(1, MAX_FAULT_COUNT);
         }
         activity.fault_at = now;
         activity.stable_at = now + stability_period * (1 << (activity.fault_count - 1));
