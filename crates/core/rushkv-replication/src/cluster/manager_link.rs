@@ -11,7 +11,6 @@ use rushkv_types::{Address, Duration, Instant};
 use super::proposal_relay::ProposalRelay;
 use crate::ReplicationSettings;
 use crate::clock::{Clock, RunTime};
-use crate::health::backoff::{Backoff, BackoffRule};
 use crate::health::window::LatencyWindow;
 
 /// The interval of retransmissions, and of heartbeats while the server needs a manager.
@@ -24,14 +23,9 @@ const MAX_HEARTBEAT_GAP: Duration = Duration::from_millis(900);
 /// Refusals of the registration that last this long cannot come from the last heartbeats of a stopped process.
 const REFUSAL_TIMEOUT: Duration = Duration::from_secs(2);
 
-/// Counts the periods of at least [`MIN_LOSS_DURATION`] in which all heartbeats were lost. The first has no effect.
-const LOSS_RULE: BackoffRule = BackoffRule {
-    free_count: 1,
-    step_count: 2,
-    decay_period: Duration::from_secs(8),
-    merge_period: Duration::ZERO,
-};
+/// A period of this length in which all heartbeats were lost is remembered for the second duration.
 const MIN_LOSS_DURATION: Duration = Duration::from_millis(100);
+const LOSS_RETENTION: Duration = Duration::from_secs(8);
 
 /// A proposal whose outcome is unknown.
 pub(crate) struct OpenProposal {
@@ -63,7 +57,7 @@ pub(crate) struct ManagerLink {
     pub wall_clock: RemoteClock,
     pub relay: ProposalRelay,
 
-    losses: Backoff,
+    lost_at: Option<RunTime>,
     heartbeat_sent_at: Option<RunTime>,
     heartbeat_deadline: Instant,
     /// When a manager first answered that the store runs at another address.
@@ -105,15 +99,15 @@ impl ManagerLink {
         (self.leader, self.answered_at) = (Some(leader), now);
         // After a stall, the first answer is that to the oldest heartbeat.
         if self.window.get_pending_duration(now) >= round_trip + MIN_LOSS_DURATION {
-            self.losses.record_failure(&LOSS_RULE, now);
+            self.lost_at = Some(now);
         }
         self.window.record_sample(round_trip, now);
         self.window.pending_since = None;
         std::mem::take(&mut self.needs_answer)
     }
 
-    pub fn has_repeated_losses(&self, now: RunTime) -> bool {
-        self.losses.count_failures(&LOSS_RULE, now) > LOSS_RULE.free_count
+    pub fn has_recent_loss(&self, now: RunTime) -> bool {
+        self.lost_at.is_some_and(|time| now - time <= LOSS_RETENTION)
     }
 
     /// Records that the store runs at another address, and returns whether that has lasted [`REFUSAL_TIMEOUT`].

@@ -48,7 +48,7 @@ impl Context {
     /// Returns whether the link to the managers keeps losing frames. The dense frames of a busy pair hide that from both servers.
     fn is_losing_heartbeats(&self) -> bool {
         let (now, period) = (self.get_run_time(), self.settings.timeouts.takeover_delay);
-        self.manager.has_repeated_losses(now) && self.health.manager.has_failed_within(period, now)
+        self.manager.has_recent_loss(now) && self.health.manager.has_failed_within(period, now)
     }
 
     /// Returns whether the link to the managers has failed recently. A fault of the leader hits only some servers each time, so a
