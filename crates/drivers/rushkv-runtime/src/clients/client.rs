@@ -10,6 +10,9 @@ use super::transfers::{MAX_BATCH_BYTES, Operation, Transfer};
 use crate::stream::{ReadBuffers, Readiness, Stream};
 use crate::system::count_unacknowledged_bytes;
 
+/// A connection whose reads are all transfers has two inputs within this many turns. One that waits for each reply needs more.
+const PIPELINING_TURN_COUNT: u64 = 4;
+
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum State {
     Open,
@@ -47,6 +50,8 @@ pub(super) struct Client {
     pub has_input_ended: bool,
     /// Whether the output of a lingering connection cannot be delivered.
     has_output_failed: bool,
+    /// The numbers of the last two turns in which the node got input.
+    input_turns: [u64; 2],
 }
 
 impl Client {
@@ -62,6 +67,7 @@ impl Client {
             is_write_blocked: false,
             has_input_ended: false,
             has_output_failed: false,
+            input_turns: [0; 2],
         }
     }
 
@@ -71,6 +77,15 @@ impl Client {
 
     pub fn get_buffered_bytes(&self) -> usize {
         self.output.len() + self.input.iter().flatten().map(Vec::len).sum::<usize>()
+    }
+
+    pub fn record_input(&mut self, turn_number: u64) {
+        self.input_turns = [self.input_turns[1], turn_number];
+    }
+
+    /// Returns whether input arrives in about every turn. A transfer would then delay the next read by a turn.
+    pub fn is_pipelining(&self, turn_number: u64) -> bool {
+        self.input_turns[0] != 0 && turn_number - self.input_turns[0] <= PIPELINING_TURN_COUNT
     }
 
     fn is_reading(&self) -> bool {

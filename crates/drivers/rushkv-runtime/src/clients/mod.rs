@@ -1,6 +1,7 @@
 //! Client connections. Ready connections wait in a queue and get one read each, which makes service fair.
 //!
-//! A few reads and writes per turn are cheapest on the event loop. Further ones, and all TLS handshakes, become [`transfers`].
+//! A few reads and writes per turn are cheapest on the event loop. Further ones, and all TLS handshakes, become [`transfers`], except
+//! those of the few connections that have input in every turn.
 
 mod client;
 mod transfers;
@@ -66,6 +67,7 @@ pub(crate) struct Clients {
     handshakes: Transfers,
     /// The writes that the event loop has made itself in this turn.
     inline_write_count: usize,
+    turn_number: u64,
     /// See [`MAX_BUFFERED_BYTES`].
     buffered_bytes: usize,
     /// Each with whether it is that of [`UNSENT_OUTPUT_TIMEOUT`].
@@ -98,6 +100,7 @@ impl Clients {
             transfers: Transfers::for_data(io_thread_count, mailbox.clone()),
             handshakes: Transfers::for_handshakes(io_thread_count.max(1), mailbox.clone()),
             inline_write_count: 0,
+            turn_number: 0,
             buffered_bytes: 0,
             linger_deadlines: BTreeSet::new(),
             next_id: 1,
@@ -216,10 +219,12 @@ impl Clients {
     /// Passes the reads of the newly ready connections to other threads, unless they are few.
     pub fn start_reads(&mut self, counters: &mut Counters) {
         (self.closing_read_count, self.inline_write_count) = (CLOSING_READS_PER_TURN, 0);
+        self.turn_number += 1;
         if self.may_start_transfer(self.ready_queue.len() / 2) {
             for id in self.ready_queue.split_off(self.examined_count) {
                 let may_start = self.may_start_transfer(self.ready_queue.len());
-                match self.clients.get_mut(&id).filter(|client| may_start && client.needs_read()) {
+                let client = self.clients.get_mut(&id).filter(|client| may_start && client.needs_read());
+                match client.filter(|client| !client.is_pipelining(self.turn_number)) {
                     Some(client) => {
                         client.is_queued = false;
                         counters.transfer_count += 1;
@@ -267,9 +272,14 @@ impl Clients {
             None => self.examined_count = self.examined_count.saturating_sub(1),
         }
         let id = closing_id.or_else(|| self.ready_queue.pop_front())?;
+        let turn_number = self.turn_number;
         let (result, is_visible) = self.update_client(id, |client| {
             client.is_queued &= closing_id.is_some();
-            (poll_event(id, client, buffers), client.state != State::Lingering)
+            let result = poll_event(id, client, buffers);
+            if matches!(result, Ok(Some(Event::ClientData(..)))) {
+                client.record_input(turn_number);
+            }
+            (result, client.state != State::Lingering)
         })?;
         let event = result.unwrap_or_else(|error| {
             if error.kind() == io::ErrorKind::InvalidData {
@@ -284,10 +294,10 @@ impl Clients {
     pub fn write_client(&mut self, id: ConnectionId, bytes: &[u8], counters: &mut Counters) -> usize {
         let may_start = self.may_start_transfer(self.inline_write_count) && bytes.len() <= MAX_BATCH_BYTES;
         let may_buffer = self.buffered_bytes < MAX_BUFFERED_BYTES;
-        let mut transfer = None;
+        let (mut transfer, turn_number) = (None, self.turn_number);
         let byte_count = self.update_client(id, |client| match client.state {
             State::Failed | State::Lingering => 0,
-            _ if may_start && client.is_writable() => {
+            _ if may_start && client.is_writable() && !client.is_pipelining(turn_number) => {
                 transfer = Some(client.begin_transfer(id, Operation::Write(Ok(bytes.to_vec()))));
                 bytes.len()
             }
