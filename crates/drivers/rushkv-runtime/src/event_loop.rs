@@ -1,4 +1,5 @@
-//! The event loop. Each turn handles, in this order: job completions, peers, clients, the node's timers.
+//! The event loop. Each turn handles, in this order: job completions, peers, clients, peers again if that took long,
+//! and the node's timers.
 //!
 //! Client work is limited per turn, and what remains waits in the sockets. Under overload, clients
 //! therefore get TCP backpressure while probes and acknowledgements still flow every millisecond or two.
@@ -39,6 +40,8 @@ const MAX_POLL_EVENTS: usize = 4096;
 const PEER_READ_BYTES: usize = 256 << 10;
 const CLIENT_BYTES_PER_TURN: usize = 256 << 10;
 const CLIENT_ACCEPTS_PER_TURN: usize = 32;
+/// After this much client work, a turn reads the frames that have arrived meanwhile, so that it answers them too.
+const MIN_REPOLL_DURATION: Duration = Duration::from_micros(100);
 /// Covers a typical turn, and is shorter than the slices of background threads.
 const TIME_SLICE: Duration = Duration::from_micros(600);
 /// A node is unhealthy if its event loop does not answer within this time.
@@ -327,6 +330,10 @@ impl Driver {
             self.handle_messages(node, describe_node);
             self.serve_peers(node, start_time);
             let client_duration = self.serve_clients(node);
+            if client_duration >= MIN_REPOLL_DURATION {
+                self.poll_sockets(Some(Duration::ZERO))?;
+                self.serve_peers(node, read_clock());
+            }
             // A log write that finished meanwhile is acknowledged, and followed by the next, in this turn.
             self.handle_messages(node, describe_node);
             self.host.should_flush_peers_first = true;
@@ -350,7 +357,7 @@ impl Driver {
     }
 
     fn wait_for_events(&mut self, node_deadline: Instant) -> io::Result<()> {
-        let RuntimeHost { peers, clients, ring, counters, .. } = &mut self.host;
+        let RuntimeHost { peers, clients, ring, .. } = &mut self.host;
         clients.finish_transfers();
         let node_deadline = ring.as_ref().map_or(Instant::NEVER, WriteRing::get_deadline).min(node_deadline);
         let deadline =
@@ -368,7 +375,14 @@ impl Driver {
         if !timeout.is_zero() && timeout < Duration::from_millis(1) {
             system::wait_until_readable(&self.poll, std::mem::take(&mut timeout));
         }
-        let mut timeout = (deadline != Instant::NEVER || timeout.is_zero()).then_some(timeout);
+        self.poll_sockets((deadline != Instant::NEVER || timeout.is_zero()).then_some(timeout))?;
+        self.host.clients.start_reads(&mut self.host.counters);
+        Ok(())
+    }
+
+    /// Records the readiness of all sockets.
+    fn poll_sockets(&mut self, mut timeout: Option<Duration>) -> io::Result<()> {
+        let RuntimeHost { peers, clients, .. } = &mut self.host;
         // A process that resumes after SIGSTOP gets EINTR. It must see what arrived before its timers run.
         while let Err(error) = self.poll.poll(&mut self.events, timeout) {
             if error.kind() != ErrorKind::Interrupted {
@@ -387,7 +401,6 @@ impl Driver {
                 Source::Client(id) => clients.record_event(id, event),
             }
         }
-        clients.start_reads(counters);
         Ok(())
     }
 
