@@ -61,3 +61,8 @@ the reads of the other 200 are confirmed every 20 ms instead of 4, until the evi
 
 The model exaggerates such a collapse. A host's packet queue takes each message at its departure time, so the replies of a leader's turn of 170 ms block their receivers' queues until then. Charging them at the start
 of the turn lowered the read p50 of 60 servers from 7.1 to 6.4 ms. The profile was fitted with that error and already underestimates the p99, so it stays.
+
+## A queue that never empties
+
+With 1,500 clients on 9 servers, the hosts' packet queues are always full. The floor then rises with the tail, and the pacing can turn off. A further delay of half the floor above 3 ms lowered the packets from
+6.6 to 6.1 and the read p99 from 1,000 to 910 ms (means of two seeds). It ended no overload, and would delay every distant link, so it was not kept.

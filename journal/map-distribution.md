@@ -66,3 +66,10 @@ With 300 servers, half a round trip lowers the read p99 from 43 to 38 ms, which 
 processors are spare. The product has no gap yet: the experiment, commit d28ca171 on the branch `wip/map`, has not run under faults.
 
 The read p99 of 340 ms with 300 servers was the start of the load: it falls to about 40 ms after 1.5 s. The cause of that transient is unknown.
+
+`frame-pacing.md` continues both subjects.
+
+## Why a server receives more than 50 kB
+
+A restart with 16,384 partitions gave each server 122 kB with 300 servers, and 182 kB with 1,000 (simulated). The id and the boot id of a restarted store are 17 random bytes, so with 3,000 servers those alone exceed
+50 kB. No encoding meets the target while every server holds the whole map. That map also takes about 8 MB per server, so the simulator needs over 25 GB for 3,000.

@@ -173,7 +173,10 @@ pub fn run_admin(arguments: AdminArguments, open_engine: rushkv_backup::OpenEngi
 async fn run_subcommand(client: &AdminClient, command: AdminCommand, is_json: bool) -> anyhow::Result<()> {
     let request = match command {
         AdminCommand::Init { partitions, servers, timeout } => {
-            return operations::initialize_cluster(client, partitions, servers, timeout, is_json).await;
+            return operations::run_with_timeout(timeout, async |progress| {
+                operations::initialize_cluster(client, partitions, servers, progress, is_json).await
+            })
+            .await;
         }
         AdminCommand::Status { all } => return status::print_status(client, all, is_json).await,
         AdminCommand::Explain(options) => return explain::explain_latency(client, &options, is_json).await,
@@ -200,7 +203,10 @@ async fn run_subcommand(client: &AdminClient, command: AdminCommand, is_json: bo
             return rushkv_backup::restore_backup(client, &options, is_json).await;
         }
         AdminCommand::Upgrade { action: upgrade::UpgradeAction::Finalize { timeout } } => {
-            return upgrade::finalize_upgrade(client, timeout, is_json).await;
+            return operations::run_with_timeout(timeout, async |progress| {
+                upgrade::finalize_upgrade(client, progress, is_json).await
+            })
+            .await;
         }
         AdminCommand::Drain { server, cancel: true, .. } => AdminRequest::Activate { server },
         AdminCommand::Drain { server, no_wait: true, .. } => AdminRequest::Drain { server },

@@ -22,17 +22,26 @@ const OUTAGE_TIMEOUT: Duration = Duration::from_secs(30);
 /// The balancer ignores a server for a few seconds after its start, so a quiet moment proves nothing.
 const SETTLING_PERIOD: Duration = Duration::from_secs(3);
 
+/// Runs `operation` for at most `timeout_seconds`, also if a request is unanswered. The error has its latest progress line.
+pub async fn run_with_timeout(
+    timeout_seconds: u64,
+    operation: impl AsyncFnOnce(&mut Progress) -> anyhow::Result<()>,
+) -> anyhow::Result<()> {
+    let mut progress = Progress::default();
+    let result = tokio::time::timeout(Duration::from_secs(timeout_seconds), operation(&mut progress)).await;
+    let line = progress.get_latest_line().unwrap_or("the server or the manager leader has not replied");
+    result.unwrap_or_else(|_| bail!("timed out after {timeout_seconds} s: {line}"))
+}
+
 /// Creates the cluster, and waits until every partition serves.
 pub async fn initialize_cluster(
     client: &AdminClient,
     partition_count: u32,
     server_count: u32,
-    timeout_seconds: u64,
+    progress: &mut Progress,
     is_json: bool,
 ) -> anyhow::Result<()> {
-    let (started_at, timeout) = (Instant::now(), Duration::from_secs(timeout_seconds));
     let request = AdminRequest::Init { partition_count, server_count };
-    let mut progress = Progress::default();
     let mut is_new = false;
     let reply = loop {
         let line = match client.send_request(&request).await {
@@ -51,7 +60,6 @@ pub async fn initialize_cluster(
             }
             Err(error) => return Err(error),
         };
-        ensure!(started_at.elapsed() < timeout, "timed out after {timeout_seconds} s: {line}");
         progress.report_line(line);
         tokio::time::sleep(POLL_INTERVAL).await;
     };
@@ -59,10 +67,9 @@ pub async fn initialize_cluster(
         let message = "the cluster already exists; nothing was changed".to_owned();
         return print_reply(&AdminReply::Done { message }, is_json);
     }
-    wait_for_status(client, timeout.saturating_sub(started_at.elapsed()), |status| {
+    wait_for_status(client, Duration::MAX, progress, |status| {
         let serving_count = status.partitions.iter().filter(|partition| partition.is_serving).count();
         let line = format!("{serving_count} of {partition_count} partitions serve");
-        ensure!(started_at.elapsed() < timeout, "timed out after {timeout_seconds} s: {line}");
         Ok((serving_count < partition_count as usize).then_some(line))
     })
     .await?;
@@ -72,7 +79,7 @@ pub async fn initialize_cluster(
 /// Starts a drain, and waits until other servers hold the replicas.
 pub async fn drain_server(client: &AdminClient, server: String, is_json: bool) -> anyhow::Result<()> {
     client.execute_request(&AdminRequest::Drain { server: server.clone() }).await?;
-    wait_for_status(client, OUTAGE_TIMEOUT, |status| {
+    wait_for_status(client, OUTAGE_TIMEOUT, &mut Progress::default(), |status| {
         let mut records = status.servers.iter().filter(|record| record.state != "replaced");
         let record =
             records.find(|record| [&record.address, &record.peer_address, &record.store].contains(&&server));
@@ -103,7 +110,7 @@ fn describe_missing_copies(status: &ClusterStatus) -> Option<String> {
 /// Waits until no move has been pending or postponed for a few seconds.
 pub async fn wait_for_balance(client: &AdminClient, is_json: bool) -> anyhow::Result<()> {
     let (mut busy_at, mut limitation) = (Instant::now(), String::new());
-    wait_for_status(client, OUTAGE_TIMEOUT, |status| {
+    wait_for_status(client, OUTAGE_TIMEOUT, &mut Progress::default(), |status| {
         if status.pending_moves > 0 || status.postponed_moves > 0 {
             busy_at = Instant::now();
         }
@@ -157,9 +164,9 @@ fn has_error_kind(error: &anyhow::Error, kind: ErrorKind) -> bool {
 async fn wait_for_status(
     client: &AdminClient,
     outage_timeout: Duration,
+    progress: &mut Progress,
     mut describe_remaining: impl FnMut(&ClusterStatus) -> anyhow::Result<Option<String>>,
 ) -> anyhow::Result<()> {
-    let mut progress = Progress::default();
     let mut answered_at = Instant::now();
     loop {
         match client.fetch_status().await {

@@ -1,8 +1,8 @@
 //! `admin upgrade`, and the feature versions in `admin status`.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use anyhow::{bail, ensure};
+use anyhow::bail;
 use clap::Subcommand;
 use rushkv_cli_support::progress::Progress;
 use rushkv_manager::admin::{AdminReply, AdminRequest, ClusterStatus};
@@ -26,10 +26,9 @@ pub enum UpgradeAction {
 /// Starts a finalization, and waits until the new feature version is active.
 pub async fn finalize_upgrade(
     client: &AdminClient,
-    timeout_seconds: u64,
+    progress: &mut Progress,
     is_json: bool,
 ) -> anyhow::Result<()> {
-    let (started_at, mut progress) = (Instant::now(), Progress::default());
     let mut has_started = false;
     loop {
         let line = match client.execute_request(&AdminRequest::FinalizeUpgrade).await {
@@ -44,8 +43,6 @@ pub async fn finalize_upgrade(
             Err(error) if has_started => format!("{error:#}"),
             Err(error) => return Err(error),
         };
-        let is_on_time = started_at.elapsed() < Duration::from_secs(timeout_seconds);
-        ensure!(is_on_time, "timed out after {timeout_seconds} s: {line}");
         progress.report_line(line);
         tokio::time::sleep(POLL_INTERVAL).await;
     }

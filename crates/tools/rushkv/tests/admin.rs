@@ -228,6 +228,23 @@ fn status_is_available_while_the_first_listed_servers_reach_only_a_leaderless_ma
 }
 
 #[test]
+fn timeout_of_init_and_of_finalize_ends_an_unanswered_request() {
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = listener.local_addr().unwrap().to_string();
+    for arguments in [&["init"][..], &["upgrade", "finalize"]] {
+        let mut command = std::process::Command::new(env!("CARGO_BIN_EXE_rushkv"));
+        let output =
+            command.args(["admin", "--address", &address]).args(arguments).arg("--timeout=1").output();
+        let error = String::from_utf8(output.unwrap().stderr).unwrap();
+        // A request that reaches its own timeout gives "no reply within" instead.
+        assert!(
+            error.contains("timed out after 1 s: the server or the manager leader has not replied"),
+            "{error}"
+        );
+    }
+}
+
+#[test]
 fn init_repeats_a_request_whose_reply_is_late() {
     let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
     listener.set_nonblocking(true).unwrap();
