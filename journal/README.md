@@ -120,6 +120,7 @@ Each file records one design decision: the problem, the options with their figur
 - [Names and credentials that fail late](name-resolution.md)
 - [Change feed](change-feed.md)
 - [Continuous backup and restore to a point in time](continuous-backup.md)
+- [Standby cluster](standby.md)
 
 ## Structure and tests
 

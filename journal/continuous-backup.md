@@ -7,12 +7,13 @@
 | Decision | Alternative, and why not |
 |---|---|
 | The uploader is part of the server, and calls the store from jobs | A client of the feed would need credentials on every server, and a second copy of each byte through a socket |
-| A snapshot is one engine snapshot | The design note's pages of different versions pin no garbage, but are valid only after a replay to the highest of them. A snapshot is held for about a minute per 1.5 GB |
+| A snapshot is one engine snapshot | The design note's pages of different versions pin no garbage, but are valid only after a replay to the highest of them. A snapshot is held for about three minutes per 1.5 GB |
 | Objects hold whole writes of user keys | Raw entries would tie the archive to fragments and payload formats, and hold the exactly-once records |
 | Each uninterrupted log is a *generation* | With entry ids alone, a restore to a time before a rollback could follow the new history from a common entry |
 | One progress object per server dates the logs of idle partitions | Logging the time in each idle partition costs 2,048 entries and requests per interval for ever |
 | Progress needs a confirmed primary | Otherwise a deposed one calls the archive complete. That planted bug is caught in 78 seeds |
 | A snapshot is dated when it is taken | By its last write, the empty partition after a forced recovery has the time 0: it would expire the whole earlier generation at once |
+| A later snapshot waits until the log is uploaded through its cursor | A new primary continues the log from the latest snapshot, so the writes before it were a gap, of which no alert told |
 | Pruning decides per generation | A deposed primary can start a later generation that nobody continues, which must not expire the live one |
 
 ## Restore
@@ -40,7 +41,7 @@ Three servers, their managers and the tools on eight cores of a busy machine; `p
 | During the first snapshots, one at a time, to tmpfs | 4.2 and 10.4; 2.1 and 6.1; 2.5 and 5.5 |
 
 The second series changed two things, so it does not show the gain of either. Both miss the target of 10% more p99: all servers took snapshots at once, on cores that they shared with the load.
-Pages at idle priority, or paced by latency as copies are, were not tried.
+Uploads now run at idle priority, and later snapshots at a quarter of the rate. Their effect on p99 is not measured. Pacing by latency, as for copies, was not tried.
 
 With 2,048 partitions, restores to 50 ms after a freeze and after a kill had every acknowledged write of a recorded history, in order, and no later one. Each took 14 to 15 s, nearly all for the
 temporary engines and the listings.

@@ -154,6 +154,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has left a gap in the archive"
           runbook: docs/operations/alerts.md#rushkvarchivegap
+      - alert: RushKVStandbyBehind
+        expr: rushkv_standby_lag_seconds > 30
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "The standby of {{ $labels.instance }} may lack the writes of {{ $value }} s"
+          runbook: docs/operations/alerts.md#rushkvstandbybehind
       - alert: RushKVCredentialsReloadFailed
         expr: rushkv_credentials_reload_failed == 1
         labels: { severity: warning }

@@ -41,6 +41,13 @@ def fetch_metrics(*nodes: Node) -> dict[str, float]:
     return dict(dev_cluster.fetch_metrics(nodes))
 
 
+def is_listening(node: Node) -> bool:
+    try:
+        return node.fetch_path("/health")[0] == 200
+    except OSError:
+        return False
+
+
 def connect_server(address: str) -> redis.Redis:
     return redis.Redis.from_url(f"redis://{address}", socket_timeout=TIMEOUT_SECONDS)
 
@@ -59,7 +66,19 @@ class ClusterTest(unittest.TestCase):
         with redis.RedisCluster.from_url(f"redis://{servers[0].address}") as direct_connection:
             self.assertIsNone(direct_connection.blpop(["absent"], 0.05))
         wait_until(lambda: "cluster_partitions" in fetch_metrics(*managers), "a manager leader")
-        metrics = fetch_metrics(*servers, *managers, proxy)
+        # An agent has all its metrics even if no partition is paired.
+        agent_address = f"{host}:{int(port) + 2}"
+        options = [
+            f"--address={cluster.address}",
+            f"--standby={cluster.address}",
+            f"--metrics-listen={agent_address}",
+        ]
+        process = self.enterContext(
+            dev_cluster.run_process([cluster.executable, "standby", "replicate", *options])
+        )
+        agent = Node({"pid": process.pid, "address": "", "metrics_address": agent_address})
+        wait_until(lambda: is_listening(agent), "the agent's listener")
+        metrics = fetch_metrics(*servers, *managers, proxy, agent)
         self.assertEqual([name for name in RELEASED_SERVER_METRICS if name not in metrics], [])
         latency_counts = [name for name in metrics if name.startswith("request_latency_seconds_count")]
         labels = sorted(name.partition("{")[2] for name in latency_counts)
@@ -79,7 +98,7 @@ class ClusterTest(unittest.TestCase):
         first_cells = " ".join(re.findall(r"^\| (`.*?) \|", section, re.MULTILINE))
         family_names = {name.removesuffix("_count") for name in exported_names} | {"events_total"}
         self.assertEqual(set(re.findall(r"`(\w+)", first_cells)) - family_names, set())
-        for node in [*servers, *managers, proxy]:
+        for node in [*servers, *managers, proxy, agent]:
             text = node.fetch_path("/metrics")[1]
             subprocess.run(["promtool", "check", "metrics"], input=text, text=True, check=True)
 

@@ -29,6 +29,7 @@ SOURCE_PATTERNS = ["Cargo.toml", "Cargo.lock", "crates/**/*", "workloads/**/*"]
 SINGLE_WORKER_SEED_COUNT = 32
 # Every planted bug breaks safety, so a missed deadline does not count as catching it.
 LIVENESS_KINDS = {"availability", "convergence"}
+BUGS: dict[str, list[Substitution]] = tomllib.loads((CRATE_DIRECTORY / "planted_bugs.toml").read_text())
 SELECTOR_SOURCE = """
 extern crate self as rushkv_types;
 
@@ -83,12 +84,13 @@ def run_cargo(subcommand: str) -> None:
     subprocess.run(command, cwd=COPY_DIRECTORY, check=True)
 
 
-def run_swarm(name: str, seeds: range, job_count: int) -> Violation | None:
+def run_swarm(name: str, scenario: str, seeds: range, job_count: int) -> Violation | None:
     """Runs the range `seeds` with the bug `name` until one fails, and returns its violation or None."""
     command = [
         str(SIMULATOR_PATH),
         "--json",
         "--max-failures=1",
+        f"--scenario={scenario}",
         f"--seed={seeds.start}",
         f"--seeds={len(seeds)}",
     ]
@@ -100,9 +102,10 @@ def run_swarm(name: str, seeds: range, job_count: int) -> Violation | None:
 
 def find_violation(name: str, seeds: range, job_count: int) -> Violation | None:
     """Returns the first safety violation in `seeds` that occurs only with the bug `name`, or None."""
-    while seeds and (violation := run_swarm(name, seeds, job_count)):
+    scenario = BUGS[name][0].get("scenario", "swarm")
+    while seeds and (violation := run_swarm(name, scenario, seeds, job_count)):
         seed = violation["seed"]
-        if violation["kind"] not in LIVENESS_KINDS and not run_swarm("", range(seed, seed + 1), 1):
+        if violation["kind"] not in LIVENESS_KINDS and not run_swarm("", scenario, range(seed, seed + 1), 1):
             return violation
         seeds = range(seed + 1, seeds.stop)
     return None
@@ -132,17 +135,16 @@ def main() -> None:
     parser.add_argument("--check", action="store_true", help="only verify that all bugs apply and compile")
     parser.add_argument("--build", action="store_true", help="only build the simulator with all bugs")
     arguments = parser.parse_args()
-    bugs = tomllib.loads((CRATE_DIRECTORY / "planted_bugs.toml").read_text())
-    if unknown_names := set(arguments.names) - set(bugs):
+    if unknown_names := set(arguments.names) - set(BUGS):
         parser.error(f"unknown bugs: {', '.join(sorted(unknown_names))}")
-    plant_bugs(bugs)
+    plant_bugs(BUGS)
     if arguments.apply:
         return
     run_cargo("check" if arguments.check else "build")
     if arguments.check or arguments.build:
         return
     seeds = range(arguments.seed, arguments.seed + arguments.seeds)
-    violations = find_violations(arguments.names or list(bugs), seeds, arguments.jobs)
+    violations = find_violations(arguments.names or list(BUGS), seeds, arguments.jobs)
     print("| Planted bug | Seeds | Violation |\n|---|---|---|")
     for name, violation in violations.items():
         seed_count = violation["seed"] - seeds.start + 1 if violation else len(seeds)

@@ -1,7 +1,7 @@
 //! The metrics of one process at one moment.
 
 use prometheus::core::Collector;
-use prometheus::{Counter, IntCounter, IntGauge, Opts, Registry, TextEncoder};
+use prometheus::{Counter, Gauge, IntCounter, IntGauge, Opts, Registry, TextEncoder};
 
 use crate::{INVALID_METRIC, NAMESPACE};
 
@@ -38,6 +38,14 @@ impl Report {
     ) {
         let gauge = IntGauge::with_opts(build_options(name, help, labels)).expect(INVALID_METRIC);
         gauge.set(value.try_into().unwrap_or(i64::MAX));
+        self.add_collector(gauge);
+    }
+
+    /// Adds a time that can rise and fall. The name gets the suffix `_seconds`.
+    pub fn add_duration_gauge(&mut self, name: &str, help: &str, value: std::time::Duration) {
+        let gauge =
+            Gauge::with_opts(build_options(&format!("{name}_seconds"), help, &[])).expect(INVALID_METRIC);
+        gauge.set(value.as_secs_f64());
         self.add_collector(gauge);
     }
 

@@ -67,6 +67,11 @@ impl SnapshotUpload {
         }
     }
 
+    /// Returns the name, without the size until the upload has ended.
+    pub fn get_name(&self) -> SnapshotName {
+        self.name
+    }
+
     /// Opens a snapshot of `engine`, and returns it with the time of the last write of `replica`.
     pub fn open_snapshot(engine: &dyn Engine, replica: ReplicaId) -> StorageResult<(SnapshotId, WallTime)> {
         read_stored_time(engine, replica).map(|time| (engine.open_snapshot(), time))

@@ -3,12 +3,21 @@
 //! Unlike those of the change feed, they have the hidden keys and the partition state.
 
 use rushkv_commands::{Change, Key, Keyspace, MutationBuffer};
-use rushkv_types::storage::{Engine, Scan, StorageResult, is_continued_payload};
+use rushkv_types::storage::{Engine, REPLICA_PREFIX_BYTES, Scan, StorageResult, is_continued_payload};
 use rushkv_types::{EntryId, ReplicaId, WallTime};
 
 use crate::fragments::FragmentJoiner;
 use crate::layout;
 use crate::payload::{PartitionState, Payload};
+
+/// Returns the key with `name` in the keyspace of `engine_key`.
+fn get_key<'a>(engine_key: &[u8], name: &'a [u8]) -> Key<'a> {
+    if engine_key[REPLICA_PREFIX_BYTES + 1] == Keyspace::User as u8 {
+        Key::from_user(name)
+    } else {
+        Key::from_hidden(name)
+    }
+}
 
 /// Returns a payload that puts about `max_bytes` of the keys from `next_key` on, and the position of the next page unless there is none.
 ///
@@ -22,19 +31,25 @@ pub fn read_transfer_page(
     let prefix = layout::build_object_prefix(replica);
     let (start, end) = ([&prefix, next_key].concat(), layout::build_prefix_end(&prefix));
     let (mut mutations, mut next_key, mut result) = (MutationBuffer::default(), None, Ok(true));
+    // A change feed of the standby needs the header of each collection in a write. A position that is no engine key has none.
+    if let Ok((name, Some(element))) = layout::split_object_key(&start)
+        && let Some(header) = engine.get_value(&start[..start.len() - element.len() - 1])?
+    {
+        mutations.push_change(get_key(&start, name), Change::PutHeader(layout::decode_header(&header)?));
+    }
+    let max_bytes = mutations.as_bytes().len().saturating_add(max_bytes.max(1));
     let mut add_entry = |engine_key: &[u8], value: &[u8]| {
-        if mutations.as_bytes().len() >= max_bytes.max(1) {
+        if mutations.as_bytes().len() >= max_bytes {
             next_key = Some(engine_key[prefix.len()..].to_vec());
             return Ok(false);
         }
         let (name, element) = layout::split_object_key(engine_key)?;
-        let is_user_key = engine_key[prefix.len()] == Keyspace::User as u8;
+
         let change = match element {
             Some(element) => Change::PutElement { element, value },
             None => Change::PutHeader(layout::decode_header(value)?),
         };
-        mutations
-            .push_change(if is_user_key { Key::from_user(name) } else { Key::from_hidden(name) }, change);
+        mutations.push_change(get_key(engine_key, name), change);
         StorageResult::Ok(true)
     };
     engine.scan_range(

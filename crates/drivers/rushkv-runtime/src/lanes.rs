@@ -62,7 +62,7 @@ impl Lanes {
                 while let Some(job) = queue.wait_for_task() {
                     let start_time = read_clock();
                     faults.delay_job(lane);
-                    let priority = (lane == JobLane::Bulk).then(IdlePriority::enter);
+                    let priority = matches!(lane, JobLane::Bulk | JobLane::Archive).then(IdlePriority::enter);
                     let output = job(storage.borrow_storage());
                     // The event loop needs the locks of the mailbox and of the queue.
                     drop(priority);

@@ -34,6 +34,7 @@ mod rollback;
 mod runner;
 pub mod scenarios;
 mod simulation;
+mod standby;
 pub mod swarm;
 pub mod trace;
 #[allow(
@@ -62,6 +63,9 @@ pub fn run_recorded_plan(plan: &Plan, recording: Recording, recorder: &Recorder)
         (recording == Recording::Timeline).then(|| tracing::subscriber::set_default(recorder.clone()));
     let mut simulation = Simulation::new(plan, recording, recorder);
     let result = match &plan.benchmark {
+        None if let Some(standby) = &plan.standby => {
+            simulation.run_standby_phases(plan, standby, (recording, recorder)).map(|()| None)
+        }
         None => match simulation.run_phases(plan) {
             Err(Violation {
                 kind: report::ViolationKind::Availability | report::ViolationKind::Convergence,

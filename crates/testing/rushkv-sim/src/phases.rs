@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use rushkv_check::history::{CheckSettings, Outcome, Request, build_audit_requests, check_history};
+use rushkv_check::history::{CheckSettings, History, Outcome, Request, build_audit_requests, check_history};
 use rushkv_manager::admin::{AdminReply, AdminRequest, ClusterStatus};
 use rushkv_types::{Duration, PartitionId, StoreState};
 
@@ -314,24 +314,7 @@ impl Simulation {
     /// Checks the recorded history against the model of the commands.
     pub fn check_client_history(&self, plan: &Plan) -> Result<(), Violation> {
         self.clients.check_item_returns()?;
-        // No wrong or stopped clock may move an expiry by more than skew and drift do.
-        let skew = Duration::from_millis(2 * MAX_WALL_CLOCK_SKEW_MS);
-
-        let settings = CheckSettings {
-            partition_count: plan.topology.partition_count,
-            expiry_tolerance: skew + MAX_TTL / 10,
-            max_search_steps: 200_000_000,
-            ..CheckSettings::default()
-        };
-        let Some(violation) = check_history(&self.clients.history, &settings).violations.into_iter().next()
-        else {
-            return Ok(());
-        };
-        let message = format!("{:?}: {}", violation.kind, violation.description);
-        Err(Violation {
-            time: violation.time,
-            ..Violation::new(ViolationKind::History, Some(violation.partition), message)
-        })
+        check_recorded_history(&self.clients.history, plan)
     }
 
     fn describe_replicas(&self, partition: PartitionId) -> String {
@@ -342,4 +325,25 @@ impl Simulation {
         };
         self.cluster.get_servers().filter_map(describe).collect()
     }
+}
+
+/// Checks `history` against the model of the commands.
+pub(crate) fn check_recorded_history(history: &History, plan: &Plan) -> Result<(), Violation> {
+    // No wrong or stopped clock may move an expiry by more than skew and drift do.
+    let skew = Duration::from_millis(2 * MAX_WALL_CLOCK_SKEW_MS);
+
+    let settings = CheckSettings {
+        partition_count: plan.topology.partition_count,
+        expiry_tolerance: skew + MAX_TTL / 10,
+        max_search_steps: 200_000_000,
+        ..CheckSettings::default()
+    };
+    let Some(violation) = check_history(history, &settings).violations.into_iter().next() else {
+        return Ok(());
+    };
+    let message = format!("{:?}: {}", violation.kind, violation.description);
+    Err(Violation {
+        time: violation.time,
+        ..Violation::new(ViolationKind::History, Some(violation.partition), message)
+    })
 }

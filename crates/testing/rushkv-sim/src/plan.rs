@@ -52,6 +52,12 @@ pub struct Plan {
     /// Turns the continuous backup on.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub archive: Option<ArchivePlan>,
+    /// Adds a second cluster, and replaces the phases and the clients with those of the `standby-swarm` scenario.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub standby: Option<StandbyPlan>,
+    /// This is the plan of that second cluster, whose machines need other names.
+    #[serde(skip)]
+    pub is_standby_cluster: bool,
     /// Before the fault phase, stops all members of this partition and recovers it with data loss.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub lost_partition: Option<PartitionId>,
@@ -62,6 +68,24 @@ pub struct Plan {
     pub faults: Vec<Fault>,
     /// Faults that start when the fault phase ends, and last until every recoverable partition serves.
     pub outages: Vec<Outage>,
+}
+
+/// The second cluster of a run, and the agents.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct StandbyPlan {
+    /// The fault schedule of the second cluster.
+    pub faults: Vec<Fault>,
+    /// The one-way latency between the regions.
+    pub latency_ms: u64,
+    /// The log that each partition of both clusters retains.
+    pub retained_log_bytes: u64,
+    /// See [`rushkv_standby::AgentSettings::max_read_bytes`].
+    pub max_read_bytes: u32,
+    /// The number of agents that replicate at once.
+    pub daemon_count: usize,
+    /// Ends with a forced promotion and a failback.
+    pub has_promotion: bool,
 }
 
 /// The continuous backup of a run.
@@ -493,8 +517,10 @@ impl Plan {
             ));
         }
         if let Some(Benchmark { scenario, padding, rate_ops_per_s, client_count, .. }) = plan.benchmark
-            && (matches!(scenario, Scenario::Swarm | Scenario::OutageSwarm | Scenario::TimeoutSwarm)
-                || rate_ops_per_s == 0
+            && (matches!(
+                scenario,
+                Scenario::Swarm | Scenario::OutageSwarm | Scenario::TimeoutSwarm | Scenario::StandbySwarm
+            ) || rate_ops_per_s == 0
                 || client_count == 0
                 || !padding.scale.is_power_of_two()
                 || padding.scale > 1_024)

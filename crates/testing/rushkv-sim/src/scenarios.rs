@@ -36,6 +36,8 @@ pub enum Scenario {
     OutageSwarm,
     /// Like `swarm`, but every timeout of failure detection is drawn from zero upward, and only safety is checked.
     TimeoutSwarm,
+    /// Two clusters like those of `swarm`, which repeatedly exchange the roles of the active one and the standby.
+    StandbySwarm,
     /// 300 servers and 2,048 partitions at 850,000 operations per second, without faults.
     Fleet,
     /// Backups freeze for 3 s.
@@ -164,6 +166,7 @@ impl Scenario {
             (Self::Swarm, _) => return crate::swarm::draw_plan(seed),
             (Self::OutageSwarm, _) => return crate::swarm::draw_outage_plan(seed),
             (Self::TimeoutSwarm, _) => return crate::swarm::draw_timeout_plan(seed),
+            (Self::StandbySwarm, _) => return crate::swarm::draw_standby_plan(seed),
             (Self::Fleet1000, FleetSize::Full) => (5, 1_000, 16_384, 850_000, 1_500_000_000),
             (Self::Fleet3000, FleetSize::Full) => (5, 3_000, 16_384, 850_000, 1_500_000_000),
             (Self::FullRestart, FleetSize::Full) => (5, 1_000, 16_384, 85_000, 1_500_000_000),
@@ -224,6 +227,8 @@ impl Scenario {
             has_pubsub: false,
             retained_log_bytes: None,
             archive: None,
+            standby: None,
+            is_standby_cluster: false,
             lost_partition: None,
             rollback: None,
             fault_phase_ms: 0,

@@ -68,7 +68,9 @@ impl Simulation {
     pub fn new(plan: &Plan, recording: Recording, recorder: &Recorder) -> Self {
         let mut random = Random::new(plan.seed);
         let cluster = Cluster::new(plan);
-        let machine_names = cluster.list_machine_names();
+        let prefix = if plan.is_standby_cluster { "standby-" } else { "" };
+        let machine_names: Vec<_> =
+            cluster.list_machine_names().iter().map(|name| format!("{prefix}{name}")).collect();
         let (machine_count, client_count) = (machine_names.len(), Clients::count_endpoints(plan));
         let client_names = (0..client_count - 1).map(|index| format!("client-{index}"));
         let names = machine_names

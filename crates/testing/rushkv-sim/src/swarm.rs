@@ -8,10 +8,12 @@
 mod probes;
 mod retention;
 mod sequences;
+mod standby;
 mod upgrades;
 
 use rushkv_types::{PartitionId, Random};
 use sequences::{SEQUENCE_KINDS, SequenceKind};
+pub use standby::draw_standby_plan;
 
 use crate::driver::{EngineOperation, Hardware, LinkEffect};
 use crate::plan::{
@@ -99,6 +101,8 @@ pub fn draw_plan(seed: u64) -> Plan {
         has_pubsub: false,
         retained_log_bytes: None,
         archive: None,
+        standby: None,
+        is_standby_cluster: false,
         lost_partition: (seed % 16 == 1).then_some(PartitionId::FIRST),
         // The library client of an even seed checks counters that a rollback of the servers would reset.
         rollback: match seed % 32 {

@@ -117,7 +117,7 @@ async fn print_feed(options: &ChangesOptions) -> anyhow::Result<()> {
     save_cursor(&feed).await?.and(result)
 }
 
-fn write_lines(output: &mut impl Write, values: &[impl serde::Serialize]) -> io::Result<()> {
+pub fn write_lines(output: &mut impl Write, values: &[impl serde::Serialize]) -> io::Result<()> {
     for value in values {
         serde_json::to_writer(&mut *output, value)?;
         output.write_all(b"\n")?;

@@ -9,6 +9,7 @@ mod credentials;
 mod dev;
 mod node;
 mod sim;
+mod standby;
 
 use std::path::Path;
 use std::process::ExitCode;
@@ -43,6 +44,8 @@ enum Command {
     Admin(rushkv_admin::AdminArguments),
     /// Prints the committed writes of a cluster as JSON lines.
     Changes(changes::ChangesOptions),
+    /// Keeps a copy of a cluster in another one, and exchanges their roles.
+    Standby(standby::StandbyArguments),
     /// Copies the data of Redis or Valkey into an empty cluster, from RDB files or live.
     Import(rushkv_import::ImportOptions),
     /// Serves a read-only web page with the state of a cluster.
@@ -83,6 +86,7 @@ fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Proxy(options) => rushkv_proxy::run_proxy(&options),
         Command::Admin(arguments) => rushkv_admin::run_admin(arguments, open_scratch_engine),
         Command::Changes(options) => changes::run_changes(&options),
+        Command::Standby(arguments) => standby::run_standby(&arguments),
         Command::Import(options) => rushkv_import::run_import(options),
         Command::StatusPage(options) => rushkv_admin::status_page::run_status_page(&options),
         Command::Bench(arguments) => rushkv_bench::run_bench(*arguments),

@@ -41,6 +41,8 @@ pub(super) enum LinkState {
 #[derive(Default)]
 pub(super) struct Link {
     pub address: Address,
+    /// The cluster of the last handshake, or else that of the server that has named this one.
+    pub cluster: Option<rushkv_types::ClusterId>,
     pub state: LinkState,
     /// Incremented whenever a connection ends.
     pub generation: u32,

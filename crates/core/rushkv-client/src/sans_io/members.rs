@@ -20,14 +20,16 @@ pub(super) struct KnownBackups {
 }
 
 impl<Token> ClientCore<Token> {
-    pub(super) fn handle_members(&mut self, partitions: &[Members<'_>]) {
+    pub(super) fn handle_members(&mut self, sender: ServerIndex, partitions: &[Members<'_>]) {
         self.backups.resize(self.partitions.len(), KnownBackups::default());
         for members in partitions {
             let partition_index = members.partition.to_index();
-            if self.backups.get(partition_index).is_some_and(|known| known.epoch <= members.epoch) {
-                self.intern_endpoint(members.primary);
-                let servers = members.backups.iter().map(|&backup| self.intern_endpoint(backup)).collect();
-                self.backups[partition_index] = KnownBackups { epoch: members.epoch, servers };
+            if self.find_backups(sender, partition_index).is_some_and(|known| known.epoch <= members.epoch) {
+                self.intern_endpoint(sender, members.primary);
+                let servers =
+                    members.backups.iter().map(|&backup| self.intern_endpoint(sender, backup)).collect();
+                *self.find_backups(sender, partition_index).expect("the partition exists") =
+                    KnownBackups { epoch: members.epoch, servers };
             }
         }
         self.share_addresses();
@@ -39,8 +41,8 @@ impl<Token> ClientCore<Token> {
         servers.filter(|&server| self.links[server as usize].primary_count == 0).collect()
     }
 
-    fn intern_endpoint(&mut self, endpoint: Endpoint<'_>) -> ServerIndex {
-        let server = self.intern_server(endpoint.address);
+    fn intern_endpoint(&mut self, sender: ServerIndex, endpoint: Endpoint<'_>) -> ServerIndex {
+        let server = self.intern_named_server(sender, endpoint.address);
         self.links[server as usize].is_in_zone = self.settings.zone.as_deref().is_some_and(|zone| {
             rushkv_types::normalize_label(zone) == rushkv_types::normalize_label(endpoint.zone)
         });

@@ -44,6 +44,7 @@ mod link;
 mod members;
 mod pacing;
 mod receive;
+mod referrals;
 mod reply_timeouts;
 mod sessions;
 mod sharing;
@@ -73,6 +74,7 @@ use self::hot_slots::HotSlots;
 use self::item_returns::UnsentReturn;
 use self::link::{Link, LinkState};
 use self::members::KnownBackups;
+use self::referrals::Referrals;
 pub use self::reply_timeouts::MIN_REPLY_TIMEOUT;
 use self::reply_timeouts::ReplyTimeouts;
 use self::sessions::{ClusterClock, SessionSlots};
@@ -212,6 +214,7 @@ pub struct ClientCore<Token> {
     partitions: Vec<PartitionState>,
     /// Empty until the first members arrive.
     backups: Vec<KnownBackups>,
+    referrals: Referrals,
     recent_reads: RecentReads,
     hot_slots: HotSlots,
     hedge_policy: HedgePolicy,
@@ -260,6 +263,7 @@ impl<Token> ClientCore<Token> {
             calls: CallTable::new(),
             partitions: Vec::new(),
             backups: Vec::new(),
+            referrals: Referrals::default(),
             recent_reads: RecentReads::new(),
             hot_slots: HotSlots::new(),
             hedge_policy: HedgePolicy::new(),

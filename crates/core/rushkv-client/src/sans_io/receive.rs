@@ -123,9 +123,9 @@ impl<Token> ClientCore<Token> {
                     self.handle_redirect(now, server, tag, route);
                 }
                 ServerFrame::Routes { partition_count, routes } => {
-                    self.handle_routes(partition_count, &routes)?
+                    self.handle_routes(server, partition_count, &routes)?
                 }
-                ServerFrame::Members(partitions) => self.handle_members(&partitions),
+                ServerFrame::Members(partitions) => self.handle_members(server, &partitions),
                 ServerFrame::Decline { tag, reason } => {
                     self.links[server as usize].record_call_answer(tag, now);
                     let attempt = self.find_attempt(server, tag).filter(|&(_, is_optional)| is_optional);
@@ -164,7 +164,7 @@ impl<Token> ClientCore<Token> {
         if link.state == LinkState::Identifying {
             // The epochs of another cluster would displace the routes, so its servers count as unreachable.
             if let Some(cluster) = text.strip_prefix('+').and_then(|digits| digits.parse().ok()) {
-                link.state = LinkState::Handshaking;
+                (link.state, link.cluster) = (LinkState::Handshaking, Some(cluster));
                 return self.settings.cluster.check_cluster(Some(cluster));
             }
         } else if text == "+OK" {
@@ -242,6 +242,7 @@ impl<Token> ClientCore<Token> {
                     return self.expire_call(index, complete);
                 }
                 self.get_next_retry_time(index).get_or_insert(now);
+                self.follow_referral(now, server, index);
                 return self.retry_call(now, index);
             }
             if call.is_uncertain {
@@ -275,25 +276,31 @@ impl<Token> ClientCore<Token> {
     fn handle_redirect(&mut self, now: Instant, server: ServerIndex, tag: Tag, route: Route<'_>) {
         let Some((index, is_optional)) = self.find_attempt(server, tag) else { return };
         if is_optional {
-            self.adopt_route(route);
+            self.adopt_route(server, route);
             return self.handle_decline(now, server, index, DeclineReason::NeedsPrimary);
         }
         self.get_next_retry_time(index).get_or_insert(now);
-        self.adopt_route(route);
+        self.adopt_route(server, route);
         self.end_attempt(index, true);
         self.retry_call(now, index);
     }
 
-    fn handle_routes(&mut self, partition_count: u32, routes: &[Route<'_>]) -> Result<(), String> {
+    fn handle_routes(
+        &mut self,
+        server: ServerIndex,
+        partition_count: u32,
+        routes: &[Route<'_>],
+    ) -> Result<(), String> {
         if self.partitions.is_empty() {
             self.partitions = vec![PartitionState::default(); partition_count as usize];
+            self.assign_partitions(server);
         } else if partition_count != 0 && partition_count as usize != self.partitions.len() {
             let expected_count = self.partitions.len();
             return Err(format!(
                 "the server reports {partition_count} partitions, expected {expected_count}"
             ));
         }
-        routes.iter().for_each(|&route| self.adopt_route(route));
+        routes.iter().for_each(|&route| self.adopt_route(server, route));
         self.share_addresses();
         Ok(())
     }
@@ -312,19 +319,24 @@ impl<Token> ClientCore<Token> {
         }
     }
 
-    fn adopt_route(&mut self, route: Route<'_>) {
+    fn adopt_route(&mut self, sender: ServerIndex, route: Route<'_>) {
         let partition_index = route.partition.to_index();
-        if self.partitions.get(partition_index).is_none_or(|state| state.epoch >= route.epoch) {
-            return;
+        if !self.keep_standby_route(sender, route)
+            && self.partitions.get(partition_index).is_some_and(|state| state.epoch < route.epoch)
+        {
+            let server = self.intern_named_server(sender, route.address);
+            self.set_route(partition_index, route.epoch, server);
         }
-        let server = self.intern_server(route.address);
+    }
+
+    pub(super) fn set_route(&mut self, partition_index: usize, epoch: Epoch, server: ServerIndex) {
         let state = &mut self.partitions[partition_index];
         if state.epoch > Epoch::NONE {
             let former_link = &mut self.links[state.server as usize];
             former_link.primary_count -= 1;
             former_link.demand.usual_rate -= state.demand.usual_rate;
         }
-        (state.epoch, state.server, state.next_retry_times) = (route.epoch, server, [None; 2]);
+        (state.epoch, state.server, state.next_retry_times) = (epoch, server, [None; 2]);
         let link = &mut self.links[server as usize];
         link.primary_count += 1;
         link.demand.usual_rate += state.demand.usual_rate;

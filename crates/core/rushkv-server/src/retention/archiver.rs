@@ -30,6 +30,9 @@ pub(crate) struct Archiver {
     next_partition: PartitionId,
     /// The jobs of rounds.
     job_count: usize,
+    /// The snapshots that wait until the log has been uploaded through their cursor. A successor continues the log from the latest
+    /// snapshot, so an earlier upload would leave a gap before it.
+    early_snapshots: Vec<(Owner, Box<SnapshotUpload>)>,
     /// The snapshots that wait for the rate limit, and the number of all that are in progress.
     idle_snapshots: Vec<(Owner, Box<SnapshotUpload>)>,
     snapshot_count: usize,
@@ -180,6 +183,7 @@ impl Archiver {
             next_tick_at: Instant::NEVER,
             next_partition: PartitionId::FIRST,
             job_count: 0,
+            early_snapshots: Vec::new(),
             idle_snapshots: Vec::new(),
             snapshot_count: 0,
             next_page_at: Instant::ZERO,
@@ -247,6 +251,7 @@ impl Archiver {
             return self
                 .idle_snapshots
                 .drain(..)
+                .chain(self.early_snapshots.drain(..))
                 .for_each(|(_, upload)| scope.close_snapshot(upload.snapshot));
         };
         let interval = Duration::from_millis(policy.interval_ms);
@@ -387,6 +392,7 @@ impl Archiver {
                 }
             }
         }
+        self.release_early_snapshots(scope);
         while scope.now >= self.next_page_at && !self.idle_snapshots.is_empty() {
             self.next_page_at = scope.now;
             let ((owner, mut upload), store) = (self.idle_snapshots.remove(0), store.clone());
@@ -397,6 +403,33 @@ impl Archiver {
         }
         if !self.idle_snapshots.is_empty() {
             self.next_tick_at = self.next_tick_at.min(self.next_page_at);
+        }
+    }
+
+    fn release_early_snapshots(&mut self, scope: &mut Scope<'_>) {
+        for (owner, snapshot) in std::mem::take(&mut self.early_snapshots) {
+            let SnapshotName { generation, cursor, .. } = snapshot.get_name();
+            let Some(archive) = self.find_archive(owner) else {
+                scope.close_snapshot(snapshot.snapshot);
+                continue;
+            };
+            match archive.upload.as_ref().filter(|upload| upload.generation == generation) {
+                Some(upload)
+                    if upload.snapshot.is_none() || upload.cursor.entry.version >= cursor.entry.version =>
+                {
+                    self.idle_snapshots.push((owner, snapshot))
+                }
+                Some(_) => {
+                    if archive.round.is_none() {
+                        archive.next_attempt_at = scope.now;
+                    }
+                    self.early_snapshots.push((owner, snapshot));
+                }
+                None => {
+                    archive.next_snapshot_at = scope.now;
+                    scope.close_snapshot(snapshot.snapshot);
+                }
+            }
         }
     }
 
@@ -541,7 +574,7 @@ impl Archiver {
         let (directory, cursor) =
             (scope.get_directory(partition), scope.replicator.get_applied_cursor(partition));
         let time = write_time.max(scope.get_earliest_time());
-        self.idle_snapshots.push((
+        self.early_snapshots.push((
             owner,
             Box::new(SnapshotUpload::new((directory, generation), (replica, snapshot), cursor, time)),
         ));
@@ -555,7 +588,15 @@ impl Archiver {
         result: ArchiveResult<(usize, Option<SnapshotName>)>,
     ) {
         let page_bytes = result.as_ref().map_or(0, |(page_bytes, _)| *page_bytes);
-        let duration = Duration::from_secs_f64(page_bytes as f64 / tuning::SNAPSHOT_RATE);
+        let has_gap = |archive: &PartitionArchive| {
+            archive.upload.as_ref().is_none_or(|upload| upload.snapshot.is_none())
+        };
+        let rate = if self.partitions.values().any(has_gap) {
+            tuning::FIRST_SNAPSHOT_RATE
+        } else {
+            tuning::SNAPSHOT_RATE
+        };
+        let duration = Duration::from_secs_f64(page_bytes as f64 / rate);
         self.next_page_at += duration;
         // A snapshot stays valid after a demotion, so frequent changes of primary cannot prevent all of them.
         let name = match result.inspect_err(|error| self.report_error(scope, error)) {

@@ -31,8 +31,10 @@ pub(super) mod archive {
     pub const MAX_JOB_COUNT: usize = 8;
     /// The most concurrent snapshots. Each keeps overwritten data on disk, and their pages take cores from requests.
     pub const MAX_SNAPSHOT_COUNT: usize = 1;
-    /// The uncompressed bytes per second of all snapshots of a server, which takes five minutes for 10 GB.
-    pub const SNAPSHOT_RATE: f64 = 32e6;
+    /// The uncompressed bytes per second of all snapshots of a server while one of its partitions has none, which takes five minutes
+    /// for 10 GB. A later snapshot only shortens restores, so it is slower.
+    pub const FIRST_SNAPSHOT_RATE: f64 = 32e6;
+    pub const SNAPSHOT_RATE: f64 = 8e6;
     /// A partition gets a new snapshot when the log since the last one exceeds both that and this size, or has this many
     /// objects. That bounds the time of a restore, and of the listing by a new primary.
     pub const MIN_SNAPSHOT_LOG_BYTES: u64 = 16 << 20;

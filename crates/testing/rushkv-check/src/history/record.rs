@@ -244,7 +244,7 @@ pub struct Operation {
 impl Operation {
     /// Returns the version of the log entry that this operation created. A repeated `RKV.ONCE` reports the
     /// version of another operation, so that command is left out.
-    pub(super) fn get_write_version(&self) -> Option<Version> {
+    pub fn get_write_version(&self) -> Option<Version> {
         match (&self.outcome, &self.request) {
             (_, Request::Command(command)) if command.starts_with("RKV.ONCE ") => None,
             (Outcome::Completed { version, .. }, _) => *version,

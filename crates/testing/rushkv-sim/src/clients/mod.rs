@@ -19,6 +19,7 @@ use std::collections::BTreeMap;
 
 use library::LibraryClient;
 use native::NativeClient;
+pub(crate) use native::{EncodedRequest, convert_result};
 pub use open_loop::{OpenLoopLoad, WindowId};
 pub use operator::Operator;
 pub use polling::Polling;

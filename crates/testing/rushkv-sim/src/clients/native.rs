@@ -110,7 +110,36 @@ impl<Token> NativeClient<Token> {
     }
 }
 
-fn convert_result(result: CallResult<'_>) -> Outcome {
+/// The bytes of a request of the history.
+pub(crate) struct EncodedRequest {
+    commands: Vec<u8>,
+    watches: Vec<u8>,
+}
+
+impl EncodedRequest {
+    pub fn new(request: &Request) -> Self {
+        let (mut commands, mut watches) = (Vec::new(), Vec::new());
+        request.encode_commands(&mut commands);
+        if let Some((key, version)) = request.get_watch() {
+            Watches::append_watch(&mut watches, key.as_bytes(), version);
+        }
+        Self { commands, watches }
+    }
+
+    /// Returns the call for the `request` that has been encoded.
+    pub fn get_call(&self, request: &Request) -> rushkv_client::Request<'_> {
+        rushkv_client::Request {
+            slot: request.compute_slot(),
+            is_write: request.is_write(),
+            is_transaction: request.is_transaction(),
+            watches: Watches::parse_watches(&self.watches).expect("the watches were just encoded"),
+            commands: &self.commands,
+            ..Default::default()
+        }
+    }
+}
+
+pub(crate) fn convert_result(result: CallResult<'_>) -> Outcome {
     match result {
         Ok(reply) => Outcome::from_resp(reply.bytes, Version(reply.version)),
         Err(CallError::NotApplied(_)) => Outcome::Failed,
@@ -120,19 +149,8 @@ fn convert_result(result: CallResult<'_>) -> Outcome {
 
 impl Session for NativeClient<usize> {
     fn submit_request(&mut self, world: &mut World, operation: usize, request: &Request) {
-        let (mut commands, mut watches) = (Vec::new(), Vec::new());
-        request.encode_commands(&mut commands);
-        if let Some((key, version)) = request.get_watch() {
-            Watches::append_watch(&mut watches, key.as_bytes(), version);
-        }
-        let call = rushkv_client::Request {
-            slot: request.compute_slot(),
-            is_write: request.is_write(),
-            is_transaction: request.is_transaction(),
-            watches: Watches::parse_watches(&watches).expect("the watches were just encoded"),
-            commands: &commands,
-            ..Default::default()
-        };
+        let encoded = EncodedRequest::new(request);
+        let call = encoded.get_call(request);
         let result = self.core.submit_identified_call(self.read_clock(world), call, operation);
         let envelope = result.as_ref().ok().copied().flatten();
         self.submissions.insert(operation, Submission { time: world.now, slot: call.slot, envelope });

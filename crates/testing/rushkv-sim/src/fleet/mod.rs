@@ -119,7 +119,7 @@ impl Simulation {
 impl Fleet<'_> {
     fn run_script(&mut self) -> ScriptResult {
         match self.benchmark.scenario {
-            Scenario::Swarm | Scenario::OutageSwarm | Scenario::TimeoutSwarm => {
+            Scenario::Swarm | Scenario::OutageSwarm | Scenario::TimeoutSwarm | Scenario::StandbySwarm => {
                 unreachable!("a swarm plan has no benchmark")
             }
             Scenario::Fleet => self.run_peak(),

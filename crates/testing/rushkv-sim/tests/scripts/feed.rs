@@ -1,9 +1,9 @@
-//! The change feed. Its oracle checks every event.
+//! The change feed, whose oracle checks every event, and the archive.
 
 use rushkv_manager::admin::AdminRequest;
 use rushkv_sim::driver::MILLISECOND;
 use rushkv_types::PartitionId;
-use rushkv_types::retention::LogGap;
+use rushkv_types::retention::{ArchivePolicy, LogGap};
 use rushkv_types::storage::{Scan, get_replica_data_range, get_replica_range};
 
 use crate::harness::{POWER_LOSS, Script, run_adjusted_script, run_script};
@@ -67,6 +67,28 @@ fn retained_log_is_bounded_and_is_deleted_when_the_feed_is_off() {
             }
             script.execute_admin_request(&AdminRequest::SetLogRetention { retention: None });
             script.wait_until(|script| measure_retained_bytes(script) == 0);
+        },
+    );
+}
+
+#[test]
+fn change_of_primary_right_after_a_snapshot_leaves_no_gap_in_the_archive() {
+    run_adjusted_script(
+        |plan| plan.tuning.checkpoint_interval_ms = 100,
+        |script| {
+            script.simulation.enable_retention(u64::MAX).unwrap();
+            // The second snapshot starts after the retention, between two uploads of the log.
+            script
+                .simulation
+                .enable_archive(ArchivePolicy { retention_ms: 5_000, interval_ms: 2_000 })
+                .unwrap();
+            script.set_load_enabled(true);
+            script.wait_until(|script| script.count_probe("server_archive_snapshot_written") == 2);
+            script.inject_fault(&[script.get_primary()], POWER_LOSS, 2_000);
+            script.run_load(1_500);
+            let (progress, listing) = script.simulation.read_archive(PartitionId(0)).unwrap();
+            let ranges = listing.list_ranges(&progress);
+            assert!(matches!(&ranges[..], [range] if range.end() - range.start() > 5_000), "{ranges:?}");
         },
     );
 }

@@ -20,7 +20,7 @@ pub struct SecureCluster {
 }
 
 impl SecureCluster {
-    pub fn start(mut settings: ClusterSettings) -> Self {
+    pub fn start(settings: ClusterSettings) -> Self {
         let directory = create_memory_directory();
         let credentials = directory.path().join("credentials").display().to_string();
         for arguments in [
@@ -31,6 +31,22 @@ impl SecureCluster {
                 Command::new(BINARY).arg("credentials").args(arguments).output().unwrap().status.success()
             );
         }
+        Self::start_in_directory(settings, directory)
+    }
+
+    /// Starts another cluster with the same authority and users.
+    pub fn start_peer(&self, settings: ClusterSettings) -> Self {
+        let directory = create_memory_directory();
+        std::os::unix::fs::symlink(
+            self.directory.path().join("credentials"),
+            directory.path().join("credentials"),
+        )
+        .unwrap();
+        Self::start_in_directory(settings, directory)
+    }
+
+    fn start_in_directory(mut settings: ClusterSettings, directory: TempDir) -> Self {
+        let credentials = directory.path().join("credentials").display().to_string();
         settings.extra_arguments.push(format!("--credentials={credentials}"));
         settings.extra_arguments.push("--server-option=min-eviction-timeout=120".to_owned());
         let cluster = Cluster::start(BINARY.as_ref(), &directory.path().join("cluster"), settings).unwrap();
