@@ -9,6 +9,10 @@ pub const MAX_VALUE_BYTES: usize = 8 << 20;
 /// The maximum encoded size of one command, or of all commands of one transaction.
 pub const MAX_REQUEST_BYTES: usize = 32 << 20;
 
+/// The maximum number of commands in one transaction. The event loop parses them at once, and a longer pause would cost
+/// the server its roles.
+pub const MAX_TRANSACTION_COMMANDS: usize = 100_000;
+
 /// The maximum size of an inline command.
 pub const MAX_INLINE_BYTES: usize = 64 << 10;
 

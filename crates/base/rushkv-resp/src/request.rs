@@ -224,7 +224,7 @@ pub fn append_arguments<'a>(arguments: &mut Arguments<'a>, frame: &'a [u8]) {
     };
     let (count, mut offset) = read_length(frame);
     if count > arguments.inline_size() {
-        arguments.reserve_exact(count);
+        if arguments.is_empty() { arguments.reserve_exact(count) } else { arguments.reserve(count) }
     }
     for _ in 0..count {
         let (bulk_bytes, line_bytes) = read_length(&frame[offset..]);

@@ -3,15 +3,17 @@
 //! `WATCH` reads the versions of its keys, and `EXEC` carries them as conditions, so no write has to look for connections that watch it.
 
 use rushkv_commands::{Command, CommandError, resolve_command};
-use rushkv_resp::limits::{MAX_REQUEST_BYTES, check_limit};
+use rushkv_resp::limits::{MAX_REQUEST_BYTES, MAX_TRANSACTION_COMMANDS, check_limit};
 use rushkv_resp::native::Watches;
-use rushkv_resp::{Arguments, ParsedRequest, RequestParser, split_arguments};
+use rushkv_resp::{Arguments, ParsedRequest, RequestParser, append_arguments};
 use rushkv_types::{Slot, Version};
 
 use crate::CommandResult;
 
 /// The size that a watched key is charged toward the limit of a request, besides its bytes.
 const WATCH_OVERHEAD_BYTES: usize = 40;
+/// A batch may hold the longest transaction and a few further commands.
+const MAX_CALL_COMMANDS: usize = MAX_TRANSACTION_COMMANDS + 4_096;
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 enum Phase {
@@ -33,6 +35,7 @@ pub struct Transaction<WatchState> {
     charged_bytes: usize,
     /// The queued commands.
     frames: Vec<u8>,
+    command_count: usize,
     has_keys: bool,
     /// Whether a queued command [involves pub/sub](rushkv_commands::CommandSpec::involves_pubsub), and whether one is `PUBLISH`.
     pub(crate) may_publish: bool,
@@ -111,6 +114,8 @@ impl<WatchState: Default> Transaction<WatchState> {
         }
         if !self.is_aborted() {
             check_limit("transaction", self.frames.len() + frame.len(), MAX_REQUEST_BYTES)?;
+            check_command_count(self.command_count + 1, MAX_TRANSACTION_COMMANDS)?;
+            self.command_count += 1;
             self.frames.extend_from_slice(frame);
             self.has_keys = self.has_keys || !command.get_keys().is_empty();
             self.may_publish |= command.spec.involves_pubsub;
@@ -136,14 +141,16 @@ pub fn visit_commands<T>(mut frames: &[u8], visit: impl FnOnce(&[Command<'_>]) -
     if frames.is_empty() {
         return Ok(visit(&[]));
     }
-    let first_arguments = take_arguments(&mut frames)?;
-    if frames.is_empty() {
-        return Ok(visit(&[resolve_command(&first_arguments)?]));
-    }
     // One flat list keeps the memory of a transaction of many short commands proportional to its size.
-    let (mut boundaries, mut arguments) = (vec![0, first_arguments.len()], first_arguments);
+    let mut arguments = Arguments::new();
+    append_arguments(&mut arguments, take_frame(&mut frames)?);
+    if frames.is_empty() {
+        return Ok(visit(&[resolve_command(&arguments)?]));
+    }
+    let mut boundaries = vec![0, arguments.len()];
     while !frames.is_empty() {
-        arguments.extend_from_slice(&take_arguments(&mut frames)?);
+        check_command_count(boundaries.len(), MAX_CALL_COMMANDS)?;
+        append_arguments(&mut arguments, take_frame(&mut frames)?);
         boundaries.push(arguments.len());
     }
     let commands = boundaries.windows(2).map(|bounds| resolve_command(&arguments[bounds[0]..bounds[1]]));
@@ -151,10 +158,21 @@ pub fn visit_commands<T>(mut frames: &[u8], visit: impl FnOnce(&[Command<'_>]) -
 }
 
 #[inline]
-fn take_arguments<'a>(frames: &mut &'a [u8]) -> CommandResult<Arguments<'a>> {
+fn check_command_count(command_count: usize, max_count: usize) -> CommandResult {
+    match command_count <= max_count {
+        true => Ok(()),
+        false => {
+            Err(format!("ERR the transaction exceeds the limit of {MAX_TRANSACTION_COMMANDS} commands")
+                .into())
+        }
+    }
+}
+
+#[inline]
+fn take_frame<'a>(frames: &mut &'a [u8]) -> CommandResult<&'a [u8]> {
     match RequestParser::default().parse_request(frames) {
         Ok(ParsedRequest::Request { length, .. }) if frames[0] == b'*' => {
-            Ok(split_arguments(frames.split_off(..length).expect("the parser consumed this many bytes")))
+            Ok(frames.split_off(..length).expect("the parser consumed this many bytes"))
         }
         Ok(ParsedRequest::Oversized { error, .. }) => Err(error.into()),
         Ok(_) => Err("ERR Protocol error: a call must consist of complete, non-empty RESP arrays".into()),
@@ -168,5 +186,25 @@ pub fn merge_slots(slot: Option<Slot>, other_slot: Option<Slot>) -> CommandResul
     match (slot, other_slot) {
         (Some(slot), Some(other_slot)) if slot != other_slot => Err(CommandError::CROSS_SLOT),
         _ => Ok(slot.or(other_slot)),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const FRAME: &[u8] = b"*2\r\n$3\r\nGET\r\n$1\r\na\r\n";
+
+    #[test]
+    fn a_transaction_beyond_the_command_limit_is_refused() {
+        let (mut transaction, arguments) = (Transaction::<()>::default(), [&b"GET"[..], b"a"]);
+        let command = resolve_command(&arguments).unwrap();
+        (0..MAX_TRANSACTION_COMMANDS).for_each(|_| transaction.queue_command(command, FRAME).unwrap());
+        assert_eq!(visit_commands(transaction.get_frames(), |commands| commands.len()).unwrap(), 100_000);
+        let queue_error = transaction.queue_command(command, FRAME).unwrap_err();
+        let call_error = visit_commands(&FRAME.repeat(400_000), |_| ()).unwrap_err();
+        for error in [queue_error, call_error] {
+            assert!(format!("{error:?}").contains("exceeds the limit of 100000 commands"), "{error:?}");
+        }
     }
 }
