@@ -118,6 +118,17 @@ pub struct MutationBuffer {
 }
 
 impl MutationBuffer {
+    /// Returns an empty buffer that holds `byte_count` bytes without a reallocation.
+    pub fn with_capacity(byte_count: usize) -> Self {
+        Self { bytes: Vec::with_capacity(byte_count), ..Self::default() }
+    }
+
+    /// Removes all mutations, and returns their encoding.
+    pub fn take_bytes(&mut self) -> Vec<u8> {
+        self.last_name = None;
+        std::mem::take(&mut self.bytes)
+    }
+
     /// Returns the encoding, for [`decode_mutations`].
     #[inline]
     pub fn as_bytes(&self) -> &[u8] {

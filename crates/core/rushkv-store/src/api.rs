@@ -48,7 +48,7 @@ pub struct StoreSettings {
     /// A request also runs in a job if the arguments of its write or its mutations exceed this size, or if it reads on
     /// after values of this size.
     pub max_inline_bytes: usize,
-    /// A turn with more loads than this leaves all of them to other threads.
+    /// The most loads that the event loop runs in one turn. A busier turn leaves its queued loads to other threads.
     pub max_inline_loads: usize,
     /// The number of log entries into which the write of a request that ran in a job is divided. At least 2.
     pub fragment_count: usize,

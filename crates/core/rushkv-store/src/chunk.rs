@@ -145,6 +145,13 @@ impl Chunk {
         }
     }
 
+    /// Removes all entries, and keeps the capacity.
+    pub fn clear(&mut self) {
+        self.bytes.clear();
+        self.slots.clear();
+        self.live_bytes = 0;
+    }
+
     pub fn get_entry_count(&self) -> usize {
         self.slots.len()
     }

@@ -195,7 +195,11 @@ impl Elements {
             position = self.find_next_segment(&key).map(|segment| segment.get_lower_bound().to_vec());
             let segment = self.find_segment(Included(&key));
             let ticket = segment.ticket.max(ticket);
-            let mut builder = ChunkBuilder { full: Vec::new(), current: Chunk::default(), chunk_entries };
+            let mut builder = ChunkBuilder {
+                full: Vec::new(),
+                current: Chunk::with_capacity(2 * chunk_entries.min(128)),
+                chunk_entries,
+            };
             segment.chunk.merge_over(page, position.as_deref(), |entry| builder.push_entry(entry));
             let mut chunks = builder.finish_chunks();
             let first = chunks.next().expect("a merge keeps the lower bound");
@@ -388,6 +392,7 @@ fn is_gap_empty(key: &[u8], first_bound: Option<&[u8]>, second_bound: Option<&[u
 /// Divides an ascending sequence of entries into chunks of the permitted size.
 struct ChunkBuilder {
     full: Vec<Chunk>,
+    /// A buffer for the next chunk, whose clones have no spare capacity.
     current: Chunk,
     chunk_entries: usize,
 }
@@ -399,15 +404,13 @@ impl ChunkBuilder {
         let is_full = entry_count >= self.chunk_entries
             || self.current.get_live_bytes() + entry.key.len() + value_bytes > MAX_CHUNK_BYTES;
         if is_full && entry_count > 0 {
-            self.full.push(std::mem::take(&mut self.current));
+            self.full.push(self.current.clone());
+            self.current.clear();
         }
         self.current.push_entry(entry);
     }
 
     fn finish_chunks(self) -> impl Iterator<Item = Chunk> {
-        self.full.into_iter().chain([self.current]).map(|mut chunk| {
-            chunk.release_spare_capacity();
-            chunk
-        })
+        self.full.into_iter().chain([self.current.clone()])
     }
 }

@@ -52,11 +52,15 @@ impl FragmentJoiner {
 
 /// Returns the non-empty payloads that take effect with `entries`.
 pub(crate) fn join_fragments<'a>(
-    entries: impl Iterator<Item = &'a [u8]>,
+    mut entries: impl Iterator<Item = &'a [u8]> + Clone,
 ) -> StorageResult<Vec<Cow<'a, [u8]>>> {
     let (mut joiner, mut payloads) = (FragmentJoiner::default(), Vec::with_capacity(entries.size_hint().0));
-    for entry in entries {
+    while let Some(entry) = entries.next() {
         payloads.extend(joiner.push_entry(entry)?);
+        if let (Some(&FIRST_TAG), Some(joined)) = (entry.first(), &mut joiner.joined) {
+            let is_later_part = |entry: &&[u8]| matches!(entry.first(), Some(&(MIDDLE_TAG | LAST_TAG)));
+            joined.reserve_exact(entries.clone().take_while(is_later_part).map(<[u8]>::len).sum());
+        }
     }
     Ok(payloads)
 }

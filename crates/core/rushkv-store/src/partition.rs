@@ -71,8 +71,17 @@ pub(crate) struct PreparedWrite {
 }
 
 impl PreparedWrite {
-    /// Encodes `mutations`, which follow the pending writes of `cache`. Those have resulted in `state`.
-    pub fn new(cache: &Cache, mut state: PartitionState, mutations: &MutationBuffer) -> Self {
+    /// Takes the bytes of `mutations`, which follow the pending writes of `cache`. Those have resulted in `state`.
+    pub fn new(cache: &Cache, state: PartitionState, mutations: &mut MutationBuffer) -> Self {
+        let state = Self::count_headers(cache, state, mutations);
+        let (prefix, mut payload) = (state.encode_value(), mutations.take_bytes());
+        payload.reserve_exact(prefix.len());
+        payload.splice(..0, prefix);
+        Self { payload, state, is_large: true }
+    }
+
+    /// Returns `state` after `mutations`.
+    fn count_headers(cache: &Cache, mut state: PartitionState, mutations: &MutationBuffer) -> PartitionState {
         let mut written_headers = BTreeMap::new();
         for Mutation { key, change } in mutations.iter() {
             let header = match change {
@@ -85,8 +94,7 @@ impl PreparedWrite {
             old_header.inspect(|header| state.count_header(key, header, -1));
             header.inspect(|header| state.count_header(key, header, 1));
         }
-        let payload = Payload { state, clears_partition: false, mutations: mutations.as_bytes() };
-        Self { payload: payload.encode_payload(), state, is_large: true }
+        state
     }
 }
 
@@ -300,7 +308,7 @@ impl Partition {
     pub fn stage_clear(&mut self, version: Version, time: WallTime, mutations: &MutationBuffer) {
         let time = self.pending_state.time.max(time);
         let state = PartitionState { time, key_count: 0, expiring_key_count: 0, ..self.pending_state };
-        let state = PreparedWrite::new(&self.cache, state, mutations).state;
+        let state = PreparedWrite::count_headers(&self.cache, state, mutations);
         let payload =
             Payload { state, clears_partition: true, mutations: mutations.as_bytes() }.encode_payload();
         self.stage_exclusive_write(version, PreparedWrite { payload, state, is_large: false });

@@ -1,6 +1,6 @@
 //! The segments of a large collection, sorted by their lower bounds.
 //!
-//! It is a two-level array. Each level keeps the first eight bytes of the lower bounds in a separate array, so a
+//! It is a two-level array. Each level keeps the first 24 bytes of the lower bounds in a separate array, so a
 //! search of 20,000 segments reads a few cache lines and almost never follows a pointer.
 //!
 //! A count of a range remembers the counts of its segments and blocks until they change. So it reads the blocks of the range
@@ -65,7 +65,7 @@ impl Bounded for Level<Segment> {
 /// Sorted items, and the prefix of each lower bound.
 #[derive(Debug)]
 struct Level<T> {
-    prefixes: Vec<u64>,
+    prefixes: Vec<Prefix>,
     items: Vec<T>,
     /// For a block, the sum of the counts of its segments, if all have one.
     element_count: Cell<Option<u64>>,
@@ -77,10 +77,15 @@ impl<T> Default for Level<T> {
     }
 }
 
+/// The start of a key, padded with zeros. It covers the score of a member and the id of a stream entry.
+type Prefix = [u64; 3];
+
 #[inline]
-fn compute_prefix(key: &[u8]) -> u64 {
-    let pad_with_zeros = || std::array::from_fn(|index| key.get(index).copied().unwrap_or(0));
-    u64::from_be_bytes(key.first_chunk().copied().unwrap_or_else(pad_with_zeros))
+fn compute_prefix(key: &[u8]) -> Prefix {
+    let mut bytes = [[0; 8]; 3];
+    let length = key.len().min(size_of::<Prefix>());
+    bytes.as_flattened_mut()[..length].copy_from_slice(&key[..length]);
+    bytes.map(u64::from_be_bytes)
 }
 
 impl<T: Bounded> Level<T> {
@@ -97,7 +102,10 @@ impl<T: Bounded> Level<T> {
         if self.prefixes[start] > prefix {
             return start;
         }
-        let end = self.prefixes.partition_point(|&other| other <= prefix);
+        let end = match self.prefixes.get(start + 1) == Some(&prefix) {
+            true => self.prefixes.partition_point(|&other| other <= prefix),
+            false => start + 1,
+        };
         let is_included = matches!(limit, Bound::Included(_));
         start
             + self.items[start..end].partition_point(|item| {
@@ -137,7 +145,7 @@ impl SegmentList {
     }
 
     /// The share of one segment in the arrays, which are half full on average.
-    pub const BYTES_PER_SEGMENT: usize = 2 * (size_of::<Segment>() + size_of::<u64>());
+    pub const BYTES_PER_SEGMENT: usize = 2 * (size_of::<Segment>() + size_of::<Prefix>());
 
     pub fn get_segment_count(&self) -> usize {
         self.segment_count

@@ -22,6 +22,8 @@ use crate::partition::WORK_UNITS_PER_MUTATION;
 
 /// The first element misses of an attempt read ahead. A request with more names scattered elements.
 const MAX_READ_AHEAD_LOADS: usize = 4;
+/// A forward scan of at least this many elements first loads no more than its own length.
+const MIN_WHOLE_PAGE_ELEMENTS: u64 = 16;
 /// A page of elements doubles with each wait of its request, this many times.
 const MAX_PAGE_DOUBLINGS: u32 = 6;
 /// The total size of the names and bounds in the loads of one attempt. A later attempt finds the remaining misses.
@@ -50,6 +52,7 @@ pub(crate) struct ViewLimits {
     loads_whole_scans: bool,
     /// The most loads that one attempt starts. A later attempt finds the remaining misses.
     load_count: usize,
+    is_first_attempt: bool,
 }
 
 impl ViewLimits {
@@ -66,6 +69,7 @@ impl ViewLimits {
             scattered_page_elements: 1,
             loads_whole_scans: false,
             load_count: 4096,
+            is_first_attempt: wait_count == 0,
         }
     }
 
@@ -79,6 +83,7 @@ impl ViewLimits {
             scattered_page_elements: 16,
             loads_whole_scans: true,
             load_count: 65_536,
+            is_first_attempt: false,
             ..Self::for_event_loop(0, settings)
         }
     }
@@ -287,7 +292,12 @@ impl View for CacheView<'_> {
             true => scan.limit as usize - visit_count,
             false => (3 * visit_count).min(self.remaining_work.get() as usize),
         };
-        let limit = limit.max(self.limits.page_elements);
+        // Merging and evicting read-ahead costs more than the next load of such a page would.
+        let is_whole_page =
+            self.limits.is_first_attempt && !scan.is_reverse && scan.limit >= MIN_WHOLE_PAGE_ELEMENTS;
+        let page_elements =
+            self.limits.page_elements.min(if is_whole_page { scan.limit as usize } else { usize::MAX });
+        let limit = limit.max(page_elements);
         let required_count = (scan.limit as usize - visit_count).clamp(1, limit);
         let page = PageRequest { start, end, is_reverse: scan.is_reverse, limit, required_count };
         Err(self.record_miss(key, Some(page)))

@@ -5,6 +5,7 @@ use std::collections::VecDeque;
 use rushkv_types::storage::{Engine, WriteBatch};
 use rust_rocksdb::DB;
 
+use super::RocksEngine;
 use super::garbage_file::read_estimates;
 use super::read::estimate_size;
 use super::shards::{Boundaries, Table};
@@ -61,7 +62,7 @@ impl SearchBudget {
 
 /// Finds the large stored values of some keys.
 struct LargeValueSearch<'a> {
-    engine: &'a dyn Engine,
+    engine: &'a RocksEngine,
     budget: &'a mut SearchBudget,
     are_writers_held: &'a dyn Fn() -> bool,
     record_value: &'a mut dyn FnMut(&[u8], usize),
@@ -88,10 +89,10 @@ impl LargeValueSearch<'_> {
     /// Records the value of `key` if it is large, and returns whether it is.
     fn probe_value(&mut self, key: &[u8]) -> bool {
         if self.budget.take_probe(key, self.are_writers_held)
-            && let Ok(Some(value)) = self.engine.get_value(key)
-            && value.len() >= LARGE_VALUE_BYTES
+            && let Some(byte_count) = self.engine.measure_value(key)
+            && byte_count >= LARGE_VALUE_BYTES
         {
-            (self.record_value)(key, value.len());
+            (self.record_value)(key, byte_count);
             return true;
         }
         false
@@ -125,7 +126,7 @@ impl WriteGarbage {
     /// search for large values ends as soon as `are_writers_held` returns true.
     pub fn record_batch(
         &mut self,
-        engine: &dyn Engine,
+        engine: &RocksEngine,
         batch: &WriteBatch,
         are_writers_held: &dyn Fn() -> bool,
     ) {
@@ -152,16 +153,16 @@ impl WriteGarbage {
                 (self.shard_index, self.samplers) = (self.boundaries.find_shard(key), Default::default());
             }
             if let Some(weight) = self.samplers[usize::from(value.is_some())].count_operation()
-                && let Ok(Some(old_value)) = engine.get_value(key)
+                && let Some(old_bytes) = engine.measure_value(key)
                 && !(self.searches[usize::from(value.is_some())].probe_count > 0
-                    && old_value.len() >= LARGE_VALUE_BYTES)
+                    && old_bytes >= LARGE_VALUE_BYTES)
             {
                 let shared_bytes =
                     key.iter().zip(previous_key).take_while(|(left, right)| left == right).count();
                 // A deletion is garbage too.
                 let key_bytes =
                     (key.len() - shared_bytes + ENTRY_OVERHEAD_BYTES) * (1 + usize::from(value.is_none()));
-                self.shard_bytes[self.shard_index] += weight * (key_bytes + old_value.len()) as u64;
+                self.shard_bytes[self.shard_index] += weight * (key_bytes + old_bytes) as u64;
             }
             previous_key = key;
         }

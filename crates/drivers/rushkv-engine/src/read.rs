@@ -61,6 +61,11 @@ impl RocksEngine {
         }
     }
 
+    /// Returns the size of the value of `key` without copying it, or `None` if it is absent or unreadable.
+    pub(super) fn measure_value(&self, key: &[u8]) -> Option<usize> {
+        Some(self.database.get_pinned(key).ok()??.len())
+    }
+
     fn find_snapshot(&self, id: SnapshotId) -> StorageResult<Arc<Snapshot<'static>>> {
         let snapshot = lock_mutex(&self.snapshots).open.get(&id).cloned();
         snapshot.ok_or_else(|| StorageError::Io(format!("snapshot {id} is not open")))

@@ -412,7 +412,7 @@ impl Server {
                 },
                 ..request
             };
-            match self.store.execute_request(call, &request, reply) {
+            match self.store.execute_with_loads(host, call, &request, reply) {
                 Outcome::Read => break None,
                 Outcome::WaitForCommit(version) => break Some(version),
                 Outcome::Waiting(ticket) => return Some(Wait::Load(ticket)),

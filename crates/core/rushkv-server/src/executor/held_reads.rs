@@ -147,7 +147,7 @@ impl Server {
         };
         let bytes = &mut batch.buffers.bytes;
         let start_offset = bytes.len();
-        match self.store.execute_request(call, &request, bytes) {
+        match self.store.execute_with_loads(host, call, &request, bytes) {
             Outcome::Read if bytes.len() - start_offset + original.frames.len() < LARGE_TRANSFER_BYTES => {}
             outcome => {
                 bytes.truncate(start_offset);

@@ -1,4 +1,7 @@
 //! The loads of the requests that run on the event loop, within the bounds of [`crate::load_memory`].
+//!
+//! Most misses need one load from the page cache. That is *immediate*: it ends within the attempt of its request, which needs
+//! no ticket, no further turn and no further confirmation. Nothing is evicted before the request has used it.
 
 use std::collections::VecDeque;
 
@@ -21,6 +24,9 @@ const MAX_LOADS_PER_JOB: usize = 32;
 const MIN_LOADS_PER_JOB: usize = 16;
 /// Enough to occupy every thread of the read lane. Further loads wait in the store, which can still reorder them.
 const MAX_SUBMITTED_LOADS: usize = 512;
+/// After a turn with more than [`crate::StoreSettings::max_inline_loads`], this many have no immediate load. A saturated event
+/// loop thus leaves its loads to other cores.
+const PAUSED_TURN_COUNT: usize = 16;
 
 struct QueuedLoad {
     /// The first request that has waited for it.
@@ -39,6 +45,10 @@ pub(super) struct LoadQueue {
     /// The job that may exceed the budget of `memory` is in flight.
     has_overdraft_job: bool,
     memory: LoadMemory,
+    /// The loads of this turn that were attempted as immediate ones.
+    immediate_count: usize,
+    /// The remaining turns without immediate loads.
+    paused_turn_count: usize,
 }
 
 impl LoadQueue {
@@ -49,6 +59,8 @@ impl LoadQueue {
             is_unsorted: false,
             has_overdraft_job: false,
             memory: LoadMemory::new(budget_bytes),
+            immediate_count: 0,
+            paused_turn_count: 0,
         }
     }
 }
@@ -123,6 +135,54 @@ impl ScanJob for LoadJob {
 }
 
 impl Store {
+    /// Returns the ticket under which the request waits for `loads`, or `None` if they are already in the cache.
+    pub(super) fn start_loads(
+        &mut self,
+        host: Option<&mut (dyn Host + '_)>,
+        call: Call,
+        loads: Vec<Load>,
+        seed: u64,
+    ) -> Option<Ticket> {
+        let partition = get_partition(&self.partitions, call.partition);
+        // A request that has waited keeps its loads pinned, so it makes progress however small the cache is.
+        if let (Some(host), [load], None) = (host, &loads[..], call.ticket)
+            && self.loads.paused_turn_count == 0
+            && self.loads.immediate_count < self.settings.max_inline_loads
+            && self.loads.submitted_count < MAX_SUBMITTED_LOADS
+            && !self.loads.memory.is_over_budget()
+            && !partition.loads.contains_key(load)
+        {
+            let queued = QueuedLoad {
+                ticket: self.last_ticket + 1,
+                promotion: partition.promotion,
+                load: load.clone(),
+            };
+            self.loads.immediate_count += 1;
+            let (job, progress) = self.create_load_job([queued].into_iter(), false);
+            match host.run_scan_job(job, true).map(JobOutput::downcast::<StorageResult<Completion>>) {
+                Some(output) => {
+                    if let Ok(Ok(Completion::Loaded(job))) = output.map(|output| *output)
+                        && let [(_, LoadState::Loaded(loaded))] = &job.loads[..]
+                    {
+                        self.statistics.miss_count += 1;
+                        self.statistics.inline_load_count += 1;
+                        self.update_partition(call.partition, |partition, workspace| {
+                            loaded.merge_into(&mut partition.cache, load.get_key(), 0, workspace)
+                        });
+                        return None;
+                    }
+                }
+                None => {
+                    self.loads.submitted_count += 1;
+                    self.submitted_reads.push(progress);
+                    let partition = get_partition_mut(&mut self.partitions, call.partition);
+                    partition.loads.insert(load.clone(), Default::default());
+                }
+            }
+        }
+        Some(self.wait_for_loads(call, loads, seed))
+    }
+
     pub(super) fn wait_for_loads(&mut self, call: Call, loads: Vec<Load>, seed: u64) -> Ticket {
         assert!(!loads.is_empty(), "a miss names what is missing");
         self.statistics.miss_count += 1;
@@ -156,6 +216,12 @@ impl Store {
 
     /// Starts the queued loads, and returns whether any has already finished.
     pub(super) fn submit_loads(&mut self, host: &mut dyn Host) -> bool {
+        let (queued_count, max_inline_count) = (self.loads.queue.len(), self.settings.max_inline_loads);
+        let load_count = std::mem::take(&mut self.loads.immediate_count) + queued_count;
+        // One queued load is that of a pipeline, whose later requests wait for it. A thread would only delay them.
+        let is_busy = load_count > max_inline_count && queued_count > max_inline_count.min(1);
+        self.loads.paused_turn_count =
+            if is_busy { PAUSED_TURN_COUNT } else { self.loads.paused_turn_count.saturating_sub(1) };
         let has_overdraft = self.loads.memory.is_over_budget();
         if self.loads.queue.is_empty() || (has_overdraft && self.loads.has_overdraft_job) {
             return false;
@@ -171,7 +237,7 @@ impl Store {
         let loads: Vec<_> = std::iter::from_fn(|| self.pop_needed_load()).take(max_count).collect();
         self.loads.submitted_count += loads.len();
         // A few loads are cheapest on the event loop, where each saves two wake-ups of a thread.
-        let may_run_inline = loads.len() <= self.settings.max_inline_loads && !has_overdraft;
+        let may_run_inline = !is_busy && !has_overdraft;
         let job_size = match has_overdraft {
             _ if may_run_inline => 1,
             true => MAX_LOADS_PER_JOB,
@@ -180,16 +246,7 @@ impl Store {
         let (mut loads, mut has_loaded) = (loads.into_iter(), false);
         while loads.len() > 0 {
             self.loads.has_overdraft_job |= has_overdraft;
-            let progress = JobProgress::default();
-            let job = Box::new(LoadJob {
-                loads: loads.by_ref().take(job_size).map(|queued| (queued, LoadState::Unread)).collect(),
-                whole_load_elements: self.settings.whole_load_elements,
-                max_bytes: self.settings.get_max_load_job_bytes(),
-                has_overdraft,
-                memory: self.loads.memory.clone(),
-                charge: self.loads.memory.create_charge(0),
-                progress: progress.clone(),
-            });
+            let (job, progress) = self.create_load_job(loads.by_ref().take(job_size), has_overdraft);
             match host.run_scan_job(job, may_run_inline) {
                 Some(output) => {
                     (has_loaded, self.statistics.inline_load_count) =
@@ -200,6 +257,24 @@ impl Store {
             }
         }
         has_loaded
+    }
+
+    fn create_load_job(
+        &self,
+        loads: impl Iterator<Item = QueuedLoad>,
+        has_overdraft: bool,
+    ) -> (Box<LoadJob>, JobProgress) {
+        let progress = JobProgress::default();
+        let job = Box::new(LoadJob {
+            loads: loads.map(|queued| (queued, LoadState::Unread)).collect(),
+            whole_load_elements: self.settings.whole_load_elements,
+            max_bytes: self.settings.get_max_load_job_bytes(),
+            has_overdraft,
+            memory: self.loads.memory.clone(),
+            charge: self.loads.memory.create_charge(0),
+            progress: progress.clone(),
+        });
+        (job, progress)
     }
 
     pub(super) fn finish_load_job(&mut self, job: LoadJob) {

@@ -20,7 +20,8 @@ use std::sync::atomic::AtomicBool;
 
 use rushkv_commands::notifications::Event;
 use rushkv_commands::publications::Publication;
-use rushkv_commands::{Environment, Keyspace, MutationBuffer, Request};
+use rushkv_commands::{Environment, Keyspace, MutationBuffer, Request, RequestBody};
+use rushkv_types::driver::Host;
 use rushkv_types::{JobProgress, PartitionId, Random, Version, WallTime};
 
 pub use self::backup::{compute_untouched_time, iter_written_keys};
@@ -40,6 +41,10 @@ use crate::{Call, Outcome, StoreEvent, StoreSettings, StoreStatistics, Ticket};
 const MAX_BUFFER_BYTES: usize = 1 << 20;
 /// The number of requests that can run in jobs at once. Each is guaranteed its share of their budget.
 const MAX_JOB_COUNT: usize = 16;
+/// A request that still misses after this many loads without a wait lets other requests run.
+const MAX_IMMEDIATE_LOADS: u32 = 3;
+/// A transaction with more commands runs in a job, without an attempt on the event loop.
+const MAX_INLINE_COMMANDS: usize = 4_096;
 
 /// The cached data and the pending writes of all partitions that one server answers reads for.
 pub struct Store {
@@ -134,7 +139,31 @@ impl Store {
     }
 
     /// Runs `request` and, unless the outcome says that there is none, appends its reply to `reply`.
+    #[inline]
     pub fn execute_request(&mut self, call: Call, request: &Request<'_>, reply: &mut Vec<u8>) -> Outcome<'_> {
+        self.attempt_request(None, call, request, reply)
+    }
+
+    /// Like [`Self::execute_request`], but a request that lacks one object continues at once if `host` reads that without waiting.
+    #[inline]
+    pub fn execute_with_loads(
+        &mut self,
+        host: &mut dyn Host,
+        call: Call,
+        request: &Request<'_>,
+        reply: &mut Vec<u8>,
+    ) -> Outcome<'_> {
+        self.attempt_request(Some(host), call, request, reply)
+    }
+
+    fn attempt_request(
+        &mut self,
+        mut host: Option<&mut dyn Host>,
+        call: Call,
+        request: &Request<'_>,
+        reply: &mut Vec<u8>,
+    ) -> Outcome<'_> {
+        let mut load_count = 0;
         let (reply_length, new_seed) = (reply.len(), self.random.draw_u64());
         let mut sees_pending = call.sees_pending || request.is_write();
         loop {
@@ -167,7 +196,11 @@ impl Store {
             let now =
                 call.wall_time.max(if sees_pending { partition.pending_state.time } else { partition_time });
             let environment = call.create_environment(now, partition, seed);
-            let view = CacheView::new(&partition.cache, sees_pending, self.compute_view_limits(waiter));
+            let limits = match load_count {
+                0 => self.compute_view_limits(waiter),
+                _ => ViewLimits::for_event_loop(load_count, &self.settings),
+            };
+            let view = CacheView::new(&partition.cache, sees_pending, limits);
             let result =
                 rushkv_commands::execute_request(&view, request, &environment, reply, &mut self.mutations);
             if result.is_err() && (view.is_exhausted() || self.has_loaded_too_much(call)) {
@@ -176,7 +209,12 @@ impl Store {
             let dependency = view.dependency.get();
             let Ok(outcome) = result else {
                 let loads = view.take_loads();
-                return Outcome::Waiting(self.wait_for_loads(call, loads, seed));
+                let host = host.as_deref_mut().filter(|_| load_count < MAX_IMMEDIATE_LOADS);
+                match self.start_loads(host, call, loads, seed) {
+                    Some(ticket) => return Outcome::Waiting(ticket),
+                    None => load_count += 1,
+                }
+                continue;
             };
             if self.mutations.as_bytes().len() > self.settings.max_inline_bytes {
                 reply.truncate(reply_length);
@@ -226,6 +264,7 @@ impl Store {
     fn needs_job(&self, call: Call, request: &Request<'_>) -> bool {
         self.memory_queue.is_granted(call.ticket)
             || (request.is_write() && count_argument_bytes(request) > self.settings.max_inline_bytes)
+            || matches!(request.body, RequestBody::Transaction { commands, .. } if commands.len() > MAX_INLINE_COMMANDS)
     }
 
     /// Returns whether the request of `call` has loaded more than one that runs on the event loop may pin.
@@ -405,13 +444,15 @@ impl Store {
     }
 
     fn stage_mutations(&mut self, call: Call, version: Version, is_large: bool) -> &[u8] {
-        let mutations = std::mem::take(&mut self.mutations);
+        let mut mutations = std::mem::take(&mut self.mutations);
         self.update_partition(call.partition, |partition, workspace| {
             if is_large {
                 let time = partition.pending_state.time.max(call.wall_time);
                 let state = PartitionState { time, ..partition.pending_state };
-                partition
-                    .stage_exclusive_write(version, PreparedWrite::new(&partition.cache, state, &mutations));
+                partition.stage_exclusive_write(
+                    version,
+                    PreparedWrite::new(&partition.cache, state, &mut mutations),
+                );
             } else {
                 partition.stage_mutations(&mutations, version, call.wall_time, workspace);
             }

@@ -22,7 +22,7 @@ use rushkv_types::{JobProgress, PartitionId, Version};
 
 use super::job_loads::JobLoader;
 use super::jobs::{Completion, submit_job};
-use super::{Store, get_partition, get_partition_mut};
+use super::{Store, count_argument_bytes, get_partition, get_partition_mut};
 use crate::cache::Cache;
 use crate::count_loads::CountLoads;
 use crate::direct_loads::DirectLoads;
@@ -42,6 +42,8 @@ const JOB_PAGE_FACTOR: usize = 16;
 const MIN_BATCHED_LOADS: usize = 1024;
 /// After this many such runs, the request loads at each miss. See [`crate::direct_loads`].
 const MAX_SPARSE_RUNS: usize = if cfg!(test) { 1 } else { 3 };
+/// The mutations of a few large values exceed their arguments by less than this.
+const MUTATION_MARGIN_BYTES: usize = 16 << 10;
 /// A count adds at most this fraction of the budget to the cache.
 const COUNT_CACHE_DIVISOR: usize = 8;
 
@@ -153,6 +155,11 @@ impl OffloadedRequest {
             evicted_bytes: 0,
         };
         let result = self.request.visit_request(|request| {
+            if request.is_write() {
+                // Growth by doubling would need three times the size of a write of large values.
+                mutations =
+                    MutationBuffer::with_capacity(count_argument_bytes(request) + MUTATION_MARGIN_BYTES);
+            }
             let mut sparse_run_count = 0;
             while !self.reservation.is_cancelled() {
                 let load_error = loader.check_loaded_bytes(cache).err();
@@ -196,7 +203,7 @@ impl OffloadedRequest {
         }
         let state = PartitionState { time: self.environment.now, ..self.pending_state };
         let write = (!mutations.is_empty())
-            .then(|| (self.environment.next_version, PreparedWrite::new(cache, state, &mutations)));
+            .then(|| (self.environment.next_version, PreparedWrite::new(cache, state, &mut mutations)));
         let (reply_version, written_version) = (outcome.version, self.written_version);
         Ok(Some(Execution {
             reply,

@@ -233,8 +233,9 @@ impl Simulation {
         let mut reply = Vec::new();
         // Like the server, offer a version to a read only after it has asked for one.
         let first_call = Call { next_version: call.next_version.filter(|_| request.is_write()), ..call };
-        let outcome = match self.harness.store.execute_request(first_call, request, &mut reply) {
-            Outcome::WriteRefused => self.harness.store.execute_request(call, request, &mut reply),
+        let Harness { store, host, .. } = &mut self.harness;
+        let outcome = match store.execute_with_loads(host, first_call, request, &mut reply) {
+            Outcome::WriteRefused => store.execute_with_loads(host, call, request, &mut reply),
             outcome => outcome,
         };
         let (dependency, payload) = match outcome {

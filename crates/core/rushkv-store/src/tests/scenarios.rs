@@ -538,3 +538,47 @@ fn counts_and_ranks_of_cached_members_stay_on_the_event_loop() {
         assert_eq!(String::from_utf8(reply).unwrap(), format!(":{expected}\r\n"), "{command}");
     }
 }
+
+#[test]
+fn a_load_from_the_page_cache_needs_no_wait() {
+    let mut harness = open_harness(1 << 20);
+    harness.run_command("SET string 1");
+    harness.run_command("HSET hash a 1 b 2");
+    restart_cold(&mut harness);
+    // Only a scan of one entry needs no device.
+    harness.host.cached_engine = Some((Box::new(harness.engine.clone()), 1));
+    let (call, mut reply) = (harness.build_call(None), Vec::new());
+    let tickets = ["GET string", "HGET hash a", "HGET hash b"].map(|command| {
+        let Harness { store, host, .. } = &mut harness;
+        match with_request(command, |request| store.execute_with_loads(host, call, request, &mut reply)) {
+            Outcome::Waiting(ticket) => Some(StoreEvent::Ready(ticket)),
+            _ => None,
+        }
+    });
+    assert_eq!((reply.as_slice(), harness.host.jobs.len()), (&b"$1\r\n1\r\n"[..], 1));
+    assert_eq!(harness.run_turn(), tickets.into_iter().flatten().collect::<Vec<_>>());
+}
+
+#[test]
+fn a_busy_event_loop_leaves_its_loads_to_threads() {
+    let mut harness = Harness::new(StoreSettings { max_inline_loads: 4, ..StoreSettings::default() }, 1);
+    harness.run_command("SET key 1");
+    restart_cold(&mut harness);
+    harness.host.cached_engine = Some((Box::new(harness.engine.clone()), 1));
+    let mut key_indexes = 0..;
+    // Returns how many reads of one turn got their reply at once.
+    let mut run_reads = |read_count| {
+        let (call, Harness { store, host, .. }) = (harness.build_call(None), &mut harness);
+        let is_answered = |index: &u32| {
+            with_request(&format!("GET key{index}"), |request| {
+                store.execute_with_loads(host, call, request, &mut Vec::new()) == Outcome::Read
+            })
+        };
+        let answered_count = key_indexes.by_ref().take(read_count).filter(is_answered).count();
+        harness.run_turn();
+        answered_count
+    };
+    assert_eq!([5, 5, 6, 1].map(&mut run_reads), [4, 4, 4, 0]);
+    (0..15).for_each(|_| _ = run_reads(0));
+    assert_eq!(run_reads(1), 1);
+}
