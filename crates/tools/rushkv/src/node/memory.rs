@@ -20,8 +20,9 @@ use super::heap_reserve::{HeapReserve, RESERVE_BYTES, RESERVE_INTERVAL};
 /// allocator's pages are then resident too, which costs about 70 MiB. In a virtual machine, the first touch of one
 /// can also stop the event loop for 9 ms (`journal/eviction.md`).
 const MIN_HUGE_PAGE_BUDGET_BYTES: usize = 2 << 30;
-/// The memory that a burst may need before a lower cache limit takes effect, in addition to a 16th of the budget.
-const BURST_BYTES: usize = 20 << 20;
+/// The memory that a burst may need before a lower cache limit takes effect, in addition to a 16th of the budget. Copies
+/// and long requests allocate tens of megabytes at once. A small budget spares only a fifth of itself.
+const BURST_BYTES: usize = 64 << 20;
 /// The next sample is taken before the process can reach the threshold at this rate, in bytes per microsecond.
 const MAX_GROWTH_RATE: usize = 1_000;
 const MIN_SAMPLE_INTERVAL: Duration = Duration::from_millis(10);
@@ -60,8 +61,14 @@ struct CacheController {
 
 impl CacheController {
     fn new(memory_bytes: usize, max_limit_bytes: usize) -> Self {
-        let threshold_bytes = memory_bytes - memory_bytes / 16 - BURST_BYTES;
+        let threshold_bytes = memory_bytes - memory_bytes / 16 - BURST_BYTES.min(memory_bytes / 5);
         Self { threshold_bytes, max_limit_bytes, limit_bytes: max_limit_bytes }
+    }
+
+    /// Returns the limit of the cache, which yields the current excess at once. `limit_bytes` follows only a lasting one.
+    fn compute_cache_limit(&self, resident_bytes: usize) -> usize {
+        let excess_bytes = resident_bytes.saturating_sub(self.threshold_bytes);
+        self.limit_bytes.saturating_sub(2 * excess_bytes).max(self.max_limit_bytes / 8)
     }
 
     /// Adjusts the limit, and returns the time until the next sample.
@@ -123,7 +130,7 @@ pub(super) fn start_memory_monitor(
                 reserve.extend_reserve();
                 interval = interval.min(RESERVE_INTERVAL);
             }
-            shared_limit.store(controller.limit_bytes, Ordering::Relaxed);
+            shared_limit.store(controller.compute_cache_limit(resident_bytes), Ordering::Relaxed);
             std::thread::sleep(interval);
         }
     };
@@ -134,6 +141,14 @@ pub(super) fn start_memory_monitor(
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn the_cache_yields_to_a_burst_at_once() {
+        let mut controller = CacheController::new(256 << 20, 130 << 20);
+        let resident_bytes = controller.threshold_bytes + (30 << 20);
+        controller.record_sample(resident_bytes);
+        assert!(controller.compute_cache_limit(resident_bytes) <= 100 << 20);
+    }
 
     #[test]
     fn the_cache_limit_follows_the_overhead() {
