@@ -19,6 +19,7 @@ With the exact one, `Header::is_expired` covers that case, so key scans and the 
 The deletion is part of the command's write, which has a size limit. A million fields with one deadline beside a persistent one would have made the key unreadable for ever. So one command deletes at most 131,072,
 keeps that progress and fails. A hash whose fields have all expired is deleted whole at no cost.
 
-## Not built
+## The sweep
 
-The sweep reads only headers, so it does not delete the expired fields of a hash that still has a live one. They wait for the next command on that key.
+The header has the earliest deadline, so the sweep sees which hashes have expired fields. Its job reads their index from the engine, and the event loop logs the deletion if the header still has the stored version.
+That needs no cached element. A step deletes about 1,000 fields, and the next one for that hash follows its checkpoint. A partition is swept only if it counts an expiring key, so such hashes now count as one.

@@ -153,3 +153,15 @@ The first version, which the figures above measure, had two bugs that 15,000 swa
 
 With both fixes, one more run of each load had a slowest small write of 1.4 and 1.6 s, at 1.31 and 2.5 large writes per second. The
 audit's seed 602 (120 s) had 0 violations, and a longest outage of 3.17 s.
+
+## Transactions with very many commands
+
+A transaction of 400,000 `GET`s held the event loop for 175 ms and then four times for 60 ms, on a busy machine. It is parsed once per attempt, and about ten functions pass over its commands.
+
+| Option | Result |
+|---|---|
+| Keep the parsed form between attempts | The first turn, which is the longest, stays |
+| Parse in a job, and give the server a summary | The complete fix. Permissions, watches, blocked requests, statistics and forwarding all read the commands. Not built |
+| **Parse without moving each argument list, skip the attempt on the event loop above 4,096 commands, and allow 100,000** | Chosen, although it refuses what 0.3.0 accepted |
+
+On idle cores, 100,000 commands have turns of at most 25 ms, directly and through the proxy, and six such transactions changed no role. On a busy machine they took up to 55 ms.

@@ -20,3 +20,9 @@ Measured on a million cached members, over half of them, as the median of 21 rou
 
 One wrong guess: after a cold count of all members, later counts still scanned. The scan had stopped at the member count, so the keys before the first member stayed unknown. Its limit is now one more.
 A long count also sets one reference bit for its collection, because it no longer touches the chunks that it needs.
+
+## Members that are not cached
+
+A count loaded its whole range, and was refused if that exceeded the cache. In a job it now reads 4 MiB at a time, forward, and keeps only the first eighth of the cache's budget. Keeping nothing would
+make every later count linear too, and keeping everything evicts all other data for one request. In the test, 30 MB of members are counted with a cache of 8 MiB, of which under 6 are used.
+The count is still linear, and holds its partition meanwhile. Its time was not measured.

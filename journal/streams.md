@@ -51,3 +51,11 @@ CPU time of all three servers per pipelined command in µs, three runs, before t
 | Random page of 20 | 9.2 to 10.5 | 74 to 81 |
 
 A random page misses the target of twice the cost. The stream has over a gigabyte, so such a page is probably loaded from the engine, in a load of at least 64 elements. That was not profiled, and no smaller load was tried.
+
+## A random page
+
+The profile showed three costs besides the load. Each miss in a pipeline took its own turn and confirmation ([immediate loads](table-reader.md#immediate-loads)). The list of segments compared 8 bytes, in which
+the ids of a stream hardly differ, and now compares 24. And 44 elements of read-ahead were merged and evicted for each page of 20, so a forward page of 16 or more now loads only itself.
+
+With those and the cheaper table reader, measured only together on idle cores, a random page costs 32, 32 and 43 µs against 6.6 to 9.4 for 1,000 entries. That is 4.5 times, and still misses the target.
+That build had no limit on the immediate loads of a turn. A load from the page cache alone costs about as much as a cached page, so twice the cost would leave nothing for the cache's bookkeeping.

@@ -76,3 +76,39 @@ Loads were no longer the problem in any of them. The tail of writes came from a 
 pauses of the device above 1.5 ms ended with a discard. The reclaimer freed tables at once whenever two compactions were queued, and otherwise at a fixed 128 MiB/s per server.
 It now queues 512 tables, and its rate follows its backlog from 32 MiB/s on.
 With that and size-tiered compaction, measured only together, `timelines.json` had 1.2 / 3.4 and `tokens.json` 0.97 / 3.9.
+
+## The search for the tables of an object
+
+In a profile of `peak-10x.json`, a sixth of a load was cache misses on the way to the filters. Each shard uses its own levels, so a load searched every
+level, and fetched the filters of tables that did not contain its key. One search now yields the tables that overlap the object, and each step of their
+filter lookups is prefetched for all of them. Indexes store a shared prefix once, and compare the eight bytes after it.
+
+`cargo run --release --example load_cost DIRECTORY` measures loads from the page cache. These are µs of one thread on a busy Xeon, in the last two or three rounds of one run:
+
+| Change | Data | String | Collection of 25 entries | Tables |
+|---|---|---|---|---|
+| Before | 3.5 GB | 22.1, 23.3 | 26.2, 26.3 | |
+| One search, overlapped lookups and shorter heads | The same | 13.4, 13.8 | 18.0, 19.8 | |
+| That with blocks of 16 KiB | 0.5 GB | 6.7 to 9.3 | 11.2 to 14.0 | 500 MiB |
+| **8 KiB** | The same keys | 4.8 to 5.6 | 7.9 to 10.2 | 536 MiB |
+| 4 KiB | The same keys | 4.5 to 4.7 | 7.1 to 7.4 | 609 MiB, and 30% more compaction time |
+
+The earlier objection to smaller blocks was a second round trip to the device. The index shows whether an object continues in the next block, so both are now requested together.
+Tables may have 64 MiB, because 16 GB in tables of 32 MiB need more than the 768 descriptors of a small file limit (calculated). Neither change was measured alone.
+
+## Immediate loads
+
+A miss parked its request, and ran it again in a later turn. In a RESP pipeline of one partition, each miss thus cost a turn and a confirmation. A load from the page cache now ends within the attempt.
+
+`peak-10x.json` on six servers with nine idle EPYC cores, three alternating runs, each 4 s after a restart with an empty cache:
+
+| Loads | Goodput of 800,000 ops/s | µs per operation: loops + read threads | p99 of reads / writes at 300,000 ops/s |
+|---|---|---|---|
+| Parked, and on threads above 8 per turn | 724,000, 738,000, 560,000 | 7.5 + 2.7, 7.3 + 3.0, 9.4 + 4.2 | 2.2 / 4.2, 4.2 / 7.2, 2.8 / 5.3 |
+| Always immediate | 544,000, 607,000, 409,000 | 11.2, 10.0, 14.9 | 1.9 / 3.4, 2.6 / 4.6, 3.6 / 6.7 |
+
+The guess that parking was a large part of a miss was wrong: the total is the same, and six saturated loops then left three cores to compaction. So loads are immediate only up to the
+same 8 per turn, and not for 16 turns after a busier one. That mix has not been measured on idle cores.
+
+At 300,000 ops/s, compaction took 4 to 7 µs per operation, and the loops were always busy. The write p99 is at 5 ms there, so the target of 500,000 under 5 ms is missed.
+The profile at saturation is flat: no function but `memmove` has over 3.5%.
