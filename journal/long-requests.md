@@ -164,4 +164,5 @@ A transaction of 400,000 `GET`s held the event loop for 175 ms and then four tim
 | Parse in a job, and give the server a summary | The complete fix. Permissions, watches, blocked requests, statistics and forwarding all read the commands. Not built |
 | **Parse without moving each argument list, skip the attempt on the event loop above 4,096 commands, and allow 100,000** | Chosen, although it refuses what 0.3.0 accepted |
 
-On idle cores, 100,000 commands have turns of at most 25 ms, directly and through the proxy, and six such transactions changed no role. On a busy machine they took up to 55 ms.
+On idle cores, 100,000 commands have turns of at most 25 ms, directly and through the proxy, and six such transactions changed no role. On a busy Xeon they took up to 55 ms,
+and caused a failover in one trial of one. There, 0.3.0 had a failover at 101,000, 150,000 and 200,000 commands, one trial each.

@@ -102,3 +102,17 @@ class SaturationTest(unittest.TestCase):
             for _ in range(3):
                 connection.execute_pipeline([("MULTI",), *[("GET", "{a}")] * 8, *writes, ("EXEC",)])
                 self.assertEqual(count_changes(cluster), change_count, "a server lost a role")
+
+    @known_issue("lost a role")
+    def test_transaction_of_the_most_commands_changes_no_member(self) -> None:
+        cluster = self.enterContext(DevCluster(partition_count=1))
+        cluster.wait_until_healthy()
+        connection = Connection(cluster.fetch_primary("a").address)
+        self.addCleanup(connection.close)
+        change_count = count_changes(cluster)
+        with run_process(build_load_command(cluster, 1_000)):
+            connection.execute_command("MULTI")
+            for start in range(0, 100_000, 10_000):
+                connection.execute_pipeline([("GET", f"{{a}}{start + index}") for index in range(10_000)])
+            connection.execute_command("EXEC")
+        self.assertEqual(count_changes(cluster), change_count, "a server lost a role")
