@@ -163,8 +163,7 @@ impl Store {
         request: &Request<'_>,
         reply: &mut Vec<u8>,
     ) -> Outcome<'_> {
-        let mut load_count = 0;
-        let (reply_length, new_seed) = (reply.len(), self.random.draw_u64());
+        let (reply_length, new_seed, mut load_count) = (reply.len(), self.random.draw_u64(), 0);
         let mut sees_pending = call.sees_pending || request.is_write();
         loop {
             if let Some(outcome) = self.check_partition(call, sees_pending) {
@@ -196,10 +195,8 @@ impl Store {
             let now =
                 call.wall_time.max(if sees_pending { partition.pending_state.time } else { partition_time });
             let environment = call.create_environment(now, partition, seed);
-            let limits = match load_count {
-                0 => self.compute_view_limits(waiter),
-                _ => ViewLimits::for_event_loop(load_count, &self.settings),
-            };
+            let wait_count = waiter.map_or(load_count, |waiter| waiter.attempt_count);
+            let limits = ViewLimits::for_event_loop(wait_count, &self.settings);
             let view = CacheView::new(&partition.cache, sees_pending, limits);
             let result =
                 rushkv_commands::execute_request(&view, request, &environment, reply, &mut self.mutations);
@@ -229,11 +226,7 @@ impl Store {
             }
             self.statistics.hit_count += 1;
             if self.mutations.is_empty() {
-                return match dependency {
-                    _ if outcome.is_time_doubtful => Outcome::DoubtfulTime,
-                    Version::NONE => Outcome::Read,
-                    version => Outcome::WaitForCommit(version),
-                };
+                return classify_read(outcome.is_time_doubtful, dependency);
             }
             let outcome = self.attempt_write(call);
             if !matches!(outcome, Outcome::Write(_)) {
@@ -545,6 +538,16 @@ impl Store {
         // Oldest first. Otherwise each load of a request would put it behind all later arrivals.
         tickets.sort_unstable();
         tickets.into_iter().for_each(|ticket| self.finish_wait(id, ticket));
+    }
+}
+
+/// Returns the outcome of a request without mutations. `dependency` is the newest pending write that it has read.
+#[inline]
+fn classify_read(is_time_doubtful: bool, dependency: Version) -> Outcome<'static> {
+    match dependency {
+        _ if is_time_doubtful => Outcome::DoubtfulTime,
+        Version::NONE => Outcome::Read,
+        version => Outcome::WaitForCommit(version),
     }
 }
 

@@ -127,6 +127,14 @@ impl Execution {
     }
 }
 
+/// Returns a buffer that need not grow for a write of large values. Doubling would take three times their size.
+fn create_mutation_buffer(request: &Request<'_>) -> MutationBuffer {
+    match request.is_write() {
+        true => MutationBuffer::with_capacity(count_argument_bytes(request) + MUTATION_MARGIN_BYTES),
+        false => MutationBuffer::default(),
+    }
+}
+
 impl OffloadedRequest {
     fn execute_request(
         self,
@@ -155,11 +163,7 @@ impl OffloadedRequest {
             evicted_bytes: 0,
         };
         let result = self.request.visit_request(|request| {
-            if request.is_write() {
-                // Growth by doubling would need three times the size of a write of large values.
-                mutations =
-                    MutationBuffer::with_capacity(count_argument_bytes(request) + MUTATION_MARGIN_BYTES);
-            }
+            mutations = create_mutation_buffer(request);
             let mut sparse_run_count = 0;
             while !self.reservation.is_cancelled() {
                 let load_error = loader.check_loaded_bytes(cache).err();
@@ -183,11 +187,8 @@ impl OffloadedRequest {
                 let (dependency, loads) = (view.dependency.get(), view.take_loads());
                 // The flag may have changed the reply or the mutations, which must then not be used.
                 let is_cancelled = self.reservation.is_cancelled();
-                for (load, loaded) in
-                    direct_loads.into_results().into_iter().chain(count_loads.into_results())
-                {
-                    loader.merge_load(cache, &load, &loaded, workspace);
-                }
+                let results = direct_loads.into_results().into_iter().chain(count_loads.into_results());
+                results.for_each(|(load, loaded)| loader.merge_load(cache, &load, &loaded, workspace));
                 if let Ok(outcome) = result {
                     return StorageResult::Ok((!is_cancelled).then_some((outcome, dependency)));
                 }
@@ -204,14 +205,13 @@ impl OffloadedRequest {
         let state = PartitionState { time: self.environment.now, ..self.pending_state };
         let write = (!mutations.is_empty())
             .then(|| (self.environment.next_version, PreparedWrite::new(cache, state, &mut mutations)));
-        let (reply_version, written_version) = (outcome.version, self.written_version);
         Ok(Some(Execution {
             reply,
-            reply_version,
+            reply_version: outcome.version,
             publications: mutations.take_publications(),
             is_time_doubtful: outcome.is_time_doubtful,
             dependency,
-            written_version,
+            written_version: self.written_version,
             first_ignored_version,
             write,
         }))

@@ -230,10 +230,9 @@ impl Simulation {
         let view_version = if is_pending_view { last_version } else { committed_version };
         let expected = run_model(view_version, view_version);
 
-        let mut reply = Vec::new();
         // Like the server, offer a version to a read only after it has asked for one.
         let first_call = Call { next_version: call.next_version.filter(|_| request.is_write()), ..call };
-        let Harness { store, host, .. } = &mut self.harness;
+        let (mut reply, Harness { store, host, .. }) = (Vec::new(), &mut self.harness);
         let outcome = match store.execute_with_loads(host, first_call, request, &mut reply) {
             Outcome::WriteRefused => store.execute_with_loads(host, call, request, &mut reply),
             outcome => outcome,
