@@ -72,4 +72,7 @@ Methods of `Primary` in different files still call each other, which needs no im
 | 60% loss on the primary | The timeout grows to 120 ms, and retransmissions every 10 ms hide the loss from the first backup | A peer that stalls in six of eight periods is slow | With it, 2 of 140 still kept the role for 11 s, and 68 were readmitted |
 | The same | Only the sparse heartbeats show the loss | A server says that it keeps losing them. A peer whose own heartbeats arrive replaces it as the primary, and does not admit it | At most 1.8 s, and no readmission in 140 |
 
+The first version of that report counted every failure of the manager link. By our estimate, two stalls of the leader of 250 ms would then have failed over a quarter of the partitions. Requiring four failures readmitted
+9 of 100 lossy servers. Only a *loss* now counts: an answer whose round trip is much shorter than the wait before it. With two losses required, 100 seeds took at most 3.7 s, and one was readmitted, so one loss suffices.
+
 The rule for stalls stays, because TCP turns loss into stalls, and because it covers a network that pauses. Counting rejected entries as stalls was not built: 2% loss everywhere would make every primary slow.

@@ -115,3 +115,9 @@ The planner receives new rates only when nine tenths of the load have been stead
 a burst causes no swap. Samples are ignored while a twelfth of the servers are saturated, for up to 45 s.
 
 A server starts one swap per 4 ms, and one paced copy per 40 ms, for every 640 replicas.
+
+## A group with an absent store
+
+60 machines that stall made 3,631 role swaps in 12 minutes of faults (measured). While a store was away, the count pass spread its primaries along paths, and undid that on its return. A group with such a store now tolerates
+a larger difference. In the planner's test, 20 brief absences of stores with 7 primaries took 226 swaps before, and 140 after. Suspending the balancer in such a group was rejected, because a limit or a
+stability period can last for minutes.

@@ -8,14 +8,15 @@ On shared cores, late heartbeats caused suspicions, their probes caused late hea
 | A fixed activity of 50 ms | 108, in an earlier experiment | Not built. A pair with bursts would be unwatched between them |
 | Each use adds 50 ms, up to 2 s | 144 | Three probes after an isolated request detect nothing of value |
 | **Only a use within 100 ms of the previous one adds 50 ms** | 45, 45 | Chosen. The figure includes placement groups, and a last frame that announces the end of the activity |
-| One peer watches each server that has any clients | About 140, estimated | Not built. It would keep the failover for stock clients, but costs 4 ms ticks on every server |
+| One peer watches each server that has any clients | About 140, estimated | Built later, for stock clients only, because it costs 4 ms ticks |
 
 A suspicion now causes one check, which ends with the first answer. No probe extends an activity, so nothing feeds itself. The run with 300 processes was not repeated.
 
 ## Keeping the failover fast
 
 An idle pair learns of a failure from three hints: a hedge, a version read that the native client sends after 10 ms of silence, and a message of any peer that has found the server unreachable.
-The version read needs no new frame, so servers of 0.3.0 understand it. A stock client sends no hint, so with little traffic it waits 150 to 550 ms for the manager's list of suspects.
+The version read needs no new frame, so servers of 0.3.0 understand it. A stock client sends no hint, and waited 150 to 550 ms for the manager's list of suspects. One backup now stays active for 2 s after
+its request. With three simulated servers, the last partition fails over within 80 ms, for at most 150 frames per second. In a group of nine, a peer in the watcher's zone needs one timeout more.
 
 A peer spreads its suspicion only after the timeout. Spreading it at half of the timeout would save 12 ms, but machines that stall exceed that five times per second.
 

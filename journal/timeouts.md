@@ -58,3 +58,20 @@ only time. That is why a recurring stall now raises the timeout, although a real
 | A peak that rises by steps | Too slow for sudden congestion with small steps, and as jumpy as the peak with large ones |
 | Other windows and ranks | Replayed against the logged round trips, seven variants had medians of 30 to 35 ms and a p99 of 50 to 60. The choice matters little |
 | A few designated peers probe a server | Probes are 7% of the packets ([packets-and-syncs.md](packets-and-syncs.md)), and each pair needs its lease anyway |
+
+## Pairs with little traffic
+
+1,000 servers with 50 ops/s each had 2,594 failovers and 11,958 evictions of partitions in 30 s without a fault (measured; round trips of 3 ms, p99 41, p99.9 89). A tail is the third highest of 32 periods, so it is a
+lower quantile the fewer samples a link has.
+
+| Option | Failovers, evictions | Verdict |
+|---|---|---|
+| None | 487, 1,078 | |
+| Raise all timeouts after refuted accusations | | Not built. 60 busy servers had only two to four times fewer of those per server, and their median outage was already above its target |
+| Sparse pairs get twice the longest stall of two peers, at most 120 ms | 181, 380 | |
+| **The same, at most 240 ms** | 94, 216 | Chosen. The p99 stayed at 74 and 98 ms, and the longest outage rose from 210 to 268 ms |
+
+These are simulated, one seed each, and include the time of learning: `endurance --size small --hardware congested --servers 36 --partitions 576 --rate 1800 --duration 60`. Two peers are required so that one
+faulty server raises nothing. A real failure of a server with little traffic now takes up to 440 ms on such machines.
+
+Each false failover also doubled the stability period of its server, and 78 servers reached up to 256 s. A fault now lengthens it only within 20 s of its end.

@@ -77,6 +77,15 @@ fn regression_plans_pass() {
     }
 }
 
+/// These plans failed for at most three latency seeds in 100.
+#[test]
+fn regression_plans_of_rare_outages_pass() {
+    for name in ["lossy_primary_with_one_backup", "only_copy_on_a_slow_link"] {
+        let path = format!("{}/tests/regressions/{name}.json", env!("CARGO_MANIFEST_DIR"));
+        run_passing_simulation(&["--plan", &path, "--seeds", "200"]);
+    }
+}
+
 #[test]
 #[should_panic(expected = "no write and read completed within 10 s")]
 fn known_issue_primary_with_a_delay_below_the_timeout_keeps_its_role() {
