@@ -83,6 +83,8 @@ impl Client {
             max_ttl: Duration::from_millis(50),
             has_extensions: false,
             has_streams: true,
+            // Valkey counts expired fields in `HLEN` and `EXISTS` until it reclaims them.
+            has_field_expiry: false,
             ..GeneratorSettings::default()
         };
         let mut generator = RequestGenerator::new(settings, self.id, 1);

@@ -216,6 +216,9 @@ pub struct Load {
     /// See [`rushkv_check::history::GeneratorSettings::has_streams`].
     #[serde(default)]
     pub has_streams: bool,
+    /// See [`rushkv_check::history::GeneratorSettings::has_field_expiry`].
+    #[serde(default)]
+    pub has_field_expiry: bool,
 }
 
 /// Where the TCP segments of a pipeline end.

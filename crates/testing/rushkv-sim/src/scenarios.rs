@@ -24,6 +24,7 @@ const CHECKED_LOAD: Load = Load {
     hash_key_count: 64,
     max_value_bytes: 0,
     has_streams: false,
+    has_field_expiry: false,
 };
 
 /// A generator of plans.

@@ -147,6 +147,7 @@ pub fn draw_plan(seed: u64) -> Plan {
         (plan.load.has_surges, plan.hardware.execution_cost_ns) = (true, 30_000);
     }
     upgrades::add_upgrade(&mut plan);
+    plan.load.has_field_expiry = seed % 5 == 3 && !plan.has_upgrade;
     plan.load.has_streams = seed % 5 == 4 && !plan.has_upgrade;
     plan.has_pubsub = seed % 5 == 2 && !plan.has_upgrade && !plan.has_faults_during_init;
     retention::add_retention(&mut plan);
@@ -319,6 +320,7 @@ fn draw_load(random: &mut Random, partition_count: u32) -> Load {
         hash_key_count: partition_count * choose_value(random, &[1, 2, 4]),
         max_value_bytes: 0,
         has_streams: false,
+        has_field_expiry: false,
     }
 }
 

@@ -17,6 +17,7 @@ const READ_COMMANDS: &[&str] = &[
     "HMGET",
     "HGETALL",
     "HLEN",
+    "HPTTL",
     "SMEMBERS",
     "SISMEMBER",
     "SCARD",

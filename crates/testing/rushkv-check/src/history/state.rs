@@ -83,7 +83,11 @@ impl<'a> Call<'a> {
     /// Returns whether the call can change one of `keys` in `state`: by a write, a watch or an expiry.
     pub fn can_change_keys(&self, keys: &[&str], state: &State<'_>) -> bool {
         self.keys.iter().filter(|key| keys.contains(key)).any(|key| {
-            !self.is_observation() || state.objects.get(key).is_some_and(|object| object.deadline.is_some())
+            !self.is_observation()
+                || state
+                    .objects
+                    .get(key)
+                    .is_some_and(|object| object.deadline.is_some() || !object.field_deadlines.is_empty())
         })
     }
 
@@ -138,7 +142,7 @@ impl<'a> State<'a> {
     }
 
     /// Returns every state and reply that can follow if `call` takes effect within `time`. There is one for
-    /// each choice of the keys that have expired by then. A call after a key's deadline must not see the key. If its reply
+    /// each choice of the keys and fields that have expired by then. A call after a key's deadline must not see the key. If its reply
     /// is the same either way, as in an aborted transaction, it fixes nothing, and a pending write may still find the key.
     pub fn list_successors(
         &self,
@@ -146,26 +150,27 @@ impl<'a> State<'a> {
         time: Interval,
         expiry_tolerance: u64,
     ) -> Vec<(Self, Expected)> {
-        let mut states = vec![self.clone()];
+        let (mut states, mut has_overdue_deadline) = (vec![self.clone()], false);
         for key in &call.keys {
-            let Some(deadline) = self.objects.get(key).and_then(|object| object.deadline) else { continue };
-            if time.latest >= deadline.earliest {
-                let unexpired_states =
-                    if time.earliest <= deadline.latest { states.clone() } else { Vec::new() };
-                for state in &mut states {
-                    state.objects.remove(key);
-                    state.watches.retain(|watch| watch.0 != *key);
+            let Some(object) = self.objects.get(key) else { continue };
+            let field_deadlines =
+                object.field_deadlines.iter().map(|(field, &deadline)| (Some(&**field), deadline));
+            for (field, deadline) in field_deadlines.chain(object.deadline.map(|deadline| (None, deadline))) {
+                if time.latest >= deadline.earliest {
+                    let unexpired_states =
+                        if time.earliest <= deadline.latest { states.clone() } else { Vec::new() };
+                    states.iter_mut().for_each(|state| state.apply_expiry(key, field));
+                    states.extend(unexpired_states);
+                    has_overdue_deadline |= time.earliest > deadline.latest;
                 }
-                states.extend(unexpired_states);
             }
         }
         let execute_call = |mut state: Self| {
             let expected = Transition { state: &mut state, call, time, expiry_tolerance }.execute_call();
             (state, expected)
         };
-        let has_overdue_key = states.iter().all(|state| state.objects.len() < self.objects.len());
         let mut successors: Vec<_> = states.iter().cloned().map(execute_call).collect();
-        if has_overdue_key {
+        if has_overdue_deadline {
             let (state, expected) = execute_call(self.clone());
             let is_equivalent = |(before, (after, reply)): (&Self, &(Self, Expected))| {
                 *reply == expected && after.objects == before.objects
@@ -175,6 +180,14 @@ impl<'a> State<'a> {
             }
         }
         successors
+    }
+
+    /// Removes `field` of `key`, or the whole key.
+    fn apply_expiry(&mut self, key: &'a str, field: Option<&str>) {
+        let object =
+            self.objects.remove(key).zip(field).and_then(|(object, field)| object.expire_field(field));
+        self.objects.extend(object.map(|object| (key, Rc::new(object))));
+        self.watches.retain(|watch| watch.0 != key);
     }
 
     fn get_version(&self, key: &str) -> VersionBound {
@@ -283,7 +296,7 @@ impl<'a> Transition<'a, '_> {
         for (key, previous) in written_keys.iter().zip(previous_objects) {
             let minimum = previous.as_ref().map_or(Version::NONE, |previous| previous.version.minimum);
             let [old_contents, new_contents] = [previous.as_ref(), self.state.objects.get(key)]
-                .map(|object| object.map(|object| (&object.value, object.deadline)));
+                .map(|object| object.map(|object| (&object.value, object.deadline, &object.field_deadlines)));
             let is_changed = old_contents != new_contents;
             self.state.watches.retain(|watch| !is_changed || watch.0 != *key);
             let version = match self.call.version {

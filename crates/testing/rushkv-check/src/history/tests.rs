@@ -123,6 +123,26 @@ fn detects_early_late_and_undone_expiry() {
 }
 
 #[test]
+fn detects_early_late_and_undone_expiry_of_a_field() {
+    let start = "0 1 HSET k a 1 b 2 -> 2 \n 2 3 HPEXPIRE k 100 FIELDS 1 a -> [1] \n";
+    for (calls, valid_text, invalid_text) in [
+        ("? HGET k a -> null", "101 102", "90 91"),
+        ("? HLEN k -> 2", "100 101", "110 111"),
+        ("40 41 HPTTL k FIELDS 1 a -> ?", "[62]", "[100]"),
+        ("4 5 HINCRBY k a 1 -> 2 \n 110 111 HGET k a -> ?", "null", "\"2\""),
+        ("4 5 HSET k a 1 -> 0 \n 110 111 HGET k a -> ?", "\"1\"", "null"),
+        ("4 5 PERSIST k -> 0 \n 6 7 HDEL k b -> 1 \n 110 111 EXISTS k -> ?", "0", "1"),
+        (
+            "4 50 HGETEX k PX 100 FIELDS 1 b -> [\"2\"] \n 110 111 HLEN k -> 0 \n 120 121 HLEN k -> ?",
+            "0",
+            "1",
+        ),
+    ] {
+        assert_nonlinearizable(&format!("{start} {calls}"), valid_text, invalid_text);
+    }
+}
+
+#[test]
 fn call_that_does_not_observe_an_overdue_key_leaves_it_to_a_pending_write() {
     // The read of `{k}n` orders the pending write after the call in question.
     let script = "0 1 SET {k}a x PX 100 -> \"OK\"

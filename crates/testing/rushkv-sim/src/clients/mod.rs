@@ -108,6 +108,18 @@ pub struct Clients {
     pub completed_count: u64,
 }
 
+fn create_generator_settings(plan: &Plan) -> GeneratorSettings {
+    GeneratorSettings {
+        hash_key_count: plan.load.hash_key_count.into(),
+        max_ttl: MAX_TTL,
+        rotation_period: ROTATION_PERIOD,
+        max_value_bytes: plan.load.max_value_bytes,
+        has_field_expiry: plan.load.has_field_expiry,
+        has_streams: plan.load.has_streams,
+        ..GeneratorSettings::default()
+    }
+}
+
 impl Clients {
     /// Returns the number of endpoints that the clients of `plan` occupy.
     pub fn count_endpoints(plan: &Plan) -> usize {
@@ -119,14 +131,7 @@ impl Clients {
         let (first_endpoint, client_count) = (world.machines.len(), Self::count_endpoints(plan));
         let servers = plan.topology.manager_count..first_endpoint;
         let partition_count = plan.topology.partition_count;
-        let settings = GeneratorSettings {
-            hash_key_count: plan.load.hash_key_count.into(),
-            max_ttl: MAX_TTL,
-            rotation_period: ROTATION_PERIOD,
-            max_value_bytes: plan.load.max_value_bytes,
-            has_streams: plan.load.has_streams,
-            ..GeneratorSettings::default()
-        };
+        let settings = create_generator_settings(plan);
         let create_client = |index: usize| {
             let (endpoint, mut random) = (first_endpoint + index, random.fork_stream());
             let is_auditor = index == client_count - 1;

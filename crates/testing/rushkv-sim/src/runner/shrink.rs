@@ -62,6 +62,7 @@ fn list_reductions(plan: &Plan) -> Vec<Plan> {
     add_reduction(&|plan| plan.load.has_surges = false);
     add_reduction(&|plan| plan.load.max_value_bytes = 0);
     add_reduction(&|plan| plan.load.has_streams = false);
+    add_reduction(&|plan| plan.load.has_field_expiry = false);
     add_reduction(&|plan| plan.topology.servers_per_host = 1);
     add_reduction(&|plan| plan.topology.partition_count = 1);
     add_reduction(&|plan| plan.topology.server_count = 3.max(plan.topology.server_count - 1));

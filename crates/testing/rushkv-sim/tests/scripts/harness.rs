@@ -90,6 +90,7 @@ fn create_plan(seed: u64) -> Plan {
         hash_key_count: 4,
         max_value_bytes: 0,
         has_streams: false,
+        has_field_expiry: false,
     };
     let topology = Topology {
         manager_count: MANAGERS.len(),

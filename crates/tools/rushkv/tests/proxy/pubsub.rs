@@ -237,6 +237,33 @@ fn channels_are_limited_by_the_key_prefixes_and_the_role() {
 }
 
 #[test]
+fn expiry_is_reported_without_a_command_and_spares_keys_whose_deadline_was_removed() {
+    let cluster = TestCluster::start_without_failover(ClusterSettings::default());
+    let proxy = Proxy::start(&cluster, &["--notify-keyspace-events=Exh"]);
+    let (mut subscriber, mut client) = (subscribe_at(&proxy.address, "PSUBSCRIBE *expired"), proxy.connect());
+    let replies = client.execute_pipeline(&[
+        "MULTI",
+        "SET {k}persistent 1 PX 10",
+        "PERSIST {k}persistent",
+        "HSET {k}hash kept 1",
+        "HSETEX {k}hash PX 20 FIELDS 1 expiring 1",
+        "SET {k}last 1 PX 500",
+        "EXEC",
+    ]);
+    assert_eq!(replies[6], "[OK 1 1 1 OK]");
+    let events = ["hexpired {k}hash", "expired {k}last"]
+        .map(|event| format!("[pmessage *expired __keyevent@0__:{event}]"));
+    let mut pushes = [(); 2].map(|()| subscriber.read_reply().unwrap());
+    pushes.sort_by(|left, right| right.cmp(left));
+    assert_eq!(pushes, events);
+    client.assert_replies(&[
+        ("PTTL {k}persistent", "-1"),
+        ("HKEYS {k}hash", "[kept]"),
+        ("PTTL {k}hash", "-1"),
+    ]);
+}
+
+#[test]
 fn keyspace_notifications_are_off_until_an_endpoint_asks_for_them() {
     let cluster = TestCluster::start_without_failover(ClusterSettings::default());
     let proxy = Proxy::start(&cluster, &[]);

@@ -7,6 +7,7 @@
 //! hash key, which the cost of the check is exponential in, and it leaves final states behind that no later
 //! write hides. A small share of requests returns to retired hash keys, whose data has left the cache.
 
+mod field_expiry;
 mod sequences;
 mod streams;
 
@@ -44,6 +45,8 @@ pub struct GeneratorSettings {
     pub has_watches: bool,
     /// Whether a third of the commands are for a stream, which is a further key. That needs feature version 1.
     pub has_streams: bool,
+    /// The same for a hash whose fields expire. It also needs a `max_ttl`.
+    pub has_field_expiry: bool,
     /// One value in 32 has up to this many bytes. Zero keeps all values short.
     pub max_value_bytes: u64,
 }
@@ -59,6 +62,7 @@ impl Default for GeneratorSettings {
             has_extensions: true,
             has_watches: false,
             has_streams: false,
+            has_field_expiry: false,
             max_value_bytes: 0,
         }
     }
@@ -197,6 +201,10 @@ impl RequestGenerator {
     fn generate_command(&mut self) -> String {
         if self.settings.has_streams && self.random.draw_chance(1, 3) {
             return self.generate_stream_command();
+        }
+        if self.settings.has_field_expiry && !self.settings.max_ttl.is_zero() && self.random.draw_chance(1, 3)
+        {
+            return self.generate_field_expiry_command();
         }
         match self.random.draw_below(119) {
             115.. => self.generate_payload_command(),

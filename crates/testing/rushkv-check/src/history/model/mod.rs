@@ -4,6 +4,7 @@
 //! because the server read its clock at an unknown moment. A key's version is a lower bound until a reply
 //! reveals it.
 
+mod field_expiry;
 mod lists;
 mod pops;
 pub(super) mod streams;
@@ -119,6 +120,8 @@ pub(super) struct Object {
     pub value: Value,
     /// The key exists before this interval, and is gone after it.
     pub deadline: Option<Interval>,
+    /// The same for the fields of a hash.
+    pub field_deadlines: BTreeMap<String, Interval>,
     pub version: VersionBound,
 }
 
@@ -192,6 +195,9 @@ impl<'a> Executor<'a, '_> {
             // Pages are checked through `SCANNED`, so only a type error remains. `HSCAN` and `ZSCAN` end the same way.
             "SSCAN" => self.read_set(key).and(Err(UNSUPPORTED)),
             _ if name.starts_with('X') => self.execute_stream_command(list_keys(words)[0], words),
+            "HSETEX" | "HGETEX" | "HGETDEL" | "HPEXPIRE" | "HPERSIST" | "HPTTL" => {
+                self.execute_field_expiry_command(name, key, arguments)
+            }
             _ if name.starts_with('H') => self.execute_hash_command(name, key, arguments),
             _ if name.starts_with('Z') => self.execute_sorted_set_command(name, key, arguments),
             _ => self.execute_string_command(name, key, arguments),
@@ -264,16 +270,14 @@ impl<'a> Executor<'a, '_> {
                 Value::Stream(_) => "stream",
             })),
             ("PTTL", [], None) => expect_integer(-1),
-            ("PTTL", [], Some(deadline)) => Expected::Range(
-                (deadline.earliest.saturating_sub(self.time.latest) / NANOSECONDS_PER_MILLISECOND) as i64,
-                (deadline.latest.saturating_sub(self.time.earliest) / NANOSECONDS_PER_MILLISECOND) as i64,
-            ),
+            ("PTTL", [], Some(deadline)) => self.expect_ttl(deadline),
             ("PERSIST", [], deadline) => {
-                self.store_object(key, object.value.clone(), None);
+                self.objects.insert(key, Rc::new(Object { deadline: None, ..Object::clone(&object) }));
                 expect_integer(deadline.is_some())
             }
             ("PEXPIRE", [ttl], _) => {
-                self.store_object(key, object.value.clone(), Some(self.compute_deadline(ttl)?));
+                let deadline = Some(self.compute_deadline(ttl)?);
+                self.objects.insert(key, Rc::new(Object { deadline, ..Object::clone(&object) }));
                 expect_integer(1)
             }
             _ => UNSUPPORTED,
@@ -367,9 +371,13 @@ impl<'a> Executor<'a, '_> {
             ("HSETNX", [field, _]) if fields.contains_key(*field) => expect_integer(0),
             ("HSET" | "HSETNX", pairs) => {
                 fields.extend(pairs.as_chunks().0.iter().map(|&[field, value]| (field.into(), value.into())));
+                pairs.iter().step_by(2).for_each(|field| self.set_field_deadline(key, field, None));
                 expect_integer(fields.len() - previous_count)
             }
-            ("HDEL", names) => expect_integer(names.iter().filter_map(|field| fields.remove(*field)).count()),
+            ("HDEL", names) => {
+                names.iter().for_each(|field| self.set_field_deadline(key, field, None));
+                expect_integer(names.iter().filter_map(|field| fields.remove(*field)).count())
+            }
             ("HINCRBY", [field, increment]) => {
                 let sum = add_integers(fields.get(*field), increment)?;
                 fields.insert((*field).to_owned(), sum.to_string());
@@ -482,6 +490,13 @@ impl<'a> Executor<'a, '_> {
         }
     }
 
+    fn expect_ttl(&self, deadline: Interval) -> Expected {
+        Expected::Range(
+            (deadline.earliest.saturating_sub(self.time.latest) / NANOSECONDS_PER_MILLISECOND) as i64,
+            (deadline.latest.saturating_sub(self.time.earliest) / NANOSECONDS_PER_MILLISECOND) as i64,
+        )
+    }
+
     fn compute_deadline(&self, ttl_ms: &str) -> Step<Interval> {
         let ttl = parse_integer(ttl_ms)?.unsigned_abs().saturating_mul(NANOSECONDS_PER_MILLISECOND);
         Ok(Interval {
@@ -490,7 +505,7 @@ impl<'a> Executor<'a, '_> {
         })
     }
 
-    /// Replaces the value of `key` and keeps its deadline. An empty collection deletes the key.
+    /// Replaces the value of `key` and keeps its deadlines. An empty collection deletes the key.
     fn update_value(&mut self, key: &'a str, value: Value) {
         let is_empty = match &value {
             Value::String(_) | Value::Stream(_) => false,
@@ -502,12 +517,16 @@ impl<'a> Executor<'a, '_> {
         if is_empty {
             self.objects.remove(key);
         } else if self.get_value(key) != Some(&value) {
-            self.store_object(key, value, self.get_deadline(key));
+            let field_deadlines =
+                self.objects.get(key).map(|object| object.field_deadlines.clone()).unwrap_or_default();
+            let (deadline, version) = (self.get_deadline(key), VersionBound::default());
+            self.objects.insert(key, Rc::new(Object { value, deadline, field_deadlines, version }));
         }
     }
 
     fn store_object(&mut self, key: &'a str, value: Value, deadline: Option<Interval>) {
-        self.objects.insert(key, Rc::new(Object { value, deadline, version: VersionBound::default() }));
+        let (field_deadlines, version) = Default::default();
+        self.objects.insert(key, Rc::new(Object { value, deadline, field_deadlines, version }));
     }
 }
 
