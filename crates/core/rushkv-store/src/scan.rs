@@ -130,6 +130,11 @@ fn scan_latest_headers(
     result
 }
 
+/// Returns `header` without its value. That has the deadlines of the fields, so `expires_at` becomes the time at which the key is gone.
+fn summarize_header(header: Header<'_>) -> HeaderFields {
+    HeaderFields { expires_at: header.get_deadline(), ..strip_value(header) }
+}
+
 /// The headers, without values, of the positions that one step of a key scan covers. `None` is a deleted key.
 struct KeyWindow {
     start: u64,
@@ -170,7 +175,7 @@ impl KeyWindow {
         for mutation in payload.iter_mutations() {
             let Mutation { key, change } = mutation?;
             let header = match (key.keyspace, change) {
-                (Keyspace::User, Change::PutHeader(header)) => Some(strip_value(header)),
+                (Keyspace::User, Change::PutHeader(header)) => Some(summarize_header(header)),
                 (Keyspace::User, Change::DeleteHeader) => None,
                 _ => continue,
             };
@@ -217,7 +222,7 @@ impl RecentWrites {
         let (mut headers, mut remaining_bytes) = (Vec::new(), MAX_COPIED_NAME_BYTES);
         for (_, object) in cache.iter_objects().filter(|(keyspace, _)| *keyspace == Keyspace::User) {
             remaining_bytes = remaining_bytes.checked_sub(object.get_name().len())?;
-            headers.push((object.get_name().to_vec(), object.get_header().ok()?.map(strip_value)));
+            headers.push((object.get_name().to_vec(), object.get_header().ok()?.map(summarize_header)));
         }
         let (is_complete, time) = (cache.is_complete(Keyspace::User), cache.state.time);
         Some(Self::CachedHeaders { headers, is_complete, time })
@@ -241,7 +246,7 @@ pub(crate) fn scan_keys(
     // A complete cache also stands for a flush that the engine has not applied.
     if !matches!(recent_writes, RecentWrites::CachedHeaders { is_complete: true, .. }) {
         end = scan_latest_headers(engine, replica, step, |position, name, header| {
-            headers.insert((position, name.to_vec()), Some(strip_value(header)));
+            headers.insert((position, name.to_vec()), Some(summarize_header(header)));
             true
         })?;
     }

@@ -981,6 +981,17 @@ fn key_scan_omits_a_key_only_once_its_expiry_has_committed() {
 }
 
 #[test]
+fn key_scan_omits_a_hash_whose_last_field_has_expired() {
+    run_script(|script| {
+        script.execute_command("HSET {s}:kept lasting v");
+        script.execute_command("HSETEX {s}:kept PX 5 FIELDS 1 f v");
+        script.execute_command("HSETEX {s}:expired PX 5 FIELDS 1 f v");
+        script.run_for(10);
+        assert_eq!(script.execute_command(KEY_SCAN), r#"["0",["{s}:kept"]]"#);
+    });
+}
+
+#[test]
 fn key_scan_of_a_new_primary_with_a_slow_clock_revives_no_key() {
     run_script(|script| {
         let members = script.get_members();
