@@ -12,7 +12,7 @@ use crate::command::Command;
 use crate::mutation::{Change, Mutation};
 use crate::publications::Publication;
 use crate::stream::layout::StreamElement;
-use crate::view::{Keyspace, ObjectType, View};
+use crate::view::{Keyspace, View};
 
 /// The channel of the events of one key is this and the key.
 pub const KEYSPACE_PREFIX: &[u8] = b"__keyspace@0__:";
@@ -69,6 +69,7 @@ impl fmt::Display for EventFlags {
 /// The letter of the class of an event, and its name.
 type EventType = (u8, &'static str);
 
+const CREATION: EventType = (b'n', "new");
 const DELETION: EventType = (b'g', "del");
 const NEW_DEADLINE: EventType = (b'g', "expire");
 const EXPIRY: EventType = (b'x', "expired");
@@ -113,6 +114,8 @@ struct Effect {
     has_deadline: bool,
     has_deleted_element: bool,
     is_created: bool,
+    has_written_element: bool,
+    has_new_entry: bool,
     has_new_consumer: bool,
     has_fewer_members: bool,
     /// That of the key or of a field.
@@ -122,6 +125,7 @@ struct Effect {
 /// Returns the effect of `mutations` on each user key. `view` precedes them, and has what their command has read.
 fn summarize_mutations<'a>(
     view: &dyn View,
+    is_stream_command: bool,
     mutations: impl Iterator<Item = Mutation<'a>>,
 ) -> BTreeMap<&'a [u8], Effect> {
     let mut effects = BTreeMap::<_, Effect>::new();
@@ -139,16 +143,17 @@ fn summarize_mutations<'a>(
             }
             Change::DeleteHeader => (effect.is_deleted, effect.next_deadline) = (true, None),
             Change::DeleteElement { .. } => effect.has_deleted_element = true,
-            Change::PutElement { element, .. }
-                if matches!(view.get_header(key), Ok(Some(header)) if header.object_type == ObjectType::Stream)
-                    && matches!(
-                        StreamElement::decode_name(element),
-                        Some(StreamElement::Consumer { .. })
-                    ) =>
-            {
-                effect.has_new_consumer |= matches!(view.get_element(key, element), Ok(None))
+            Change::PutElement { element, .. } => {
+                effect.has_written_element = true;
+                match StreamElement::decode_name(element).filter(|_| is_stream_command) {
+                    Some(StreamElement::Entry(_)) => effect.has_new_entry = true,
+                    Some(StreamElement::Consumer { .. }) => {
+                        effect.has_new_consumer |= matches!(view.get_element(key, element), Ok(None))
+                    }
+                    _ => {}
+                }
             }
-            Change::PutElement { .. } | Change::ClearElements { .. } => {}
+            Change::ClearElements { .. } => {}
         }
     }
     effects
@@ -170,7 +175,7 @@ pub(crate) fn list_field_expiry_events<'a>(
     view: &dyn View,
     mutations: impl Iterator<Item = Mutation<'a>>,
 ) -> Vec<Publication> {
-    let effects = summarize_mutations(view, mutations);
+    let effects = summarize_mutations(view, false, mutations);
     let mut events = list_deadlines(&effects);
     for (key, effect) in effects {
         events.extend(create_events(key, &[FIELD_EXPIRY, DELETION][..1 + usize::from(effect.is_deleted)]));
@@ -190,24 +195,33 @@ pub(crate) fn list_command_events<'a>(
     if command.spec.is_script {
         return Vec::new();
     }
-    let mut effects = summarize_mutations(view, mutations);
+    let mut effects = summarize_mutations(view, command.spec.name.starts_with('x'), mutations);
     let mut events = list_deadlines(&effects);
-    let mut add_events =
-        |key: &[u8], event_types: &[EventType]| events.extend(create_events(key, event_types));
-    effects
-        .iter()
-        .filter(|(_, effect)| effect.is_created)
-        .for_each(|(key, _)| add_events(key, &[(b'n', "new")]));
-    if let Some(steps) = describe_move(command).filter(|_| !effects.is_empty()) {
-        for (key, event_type, is_source) in steps {
-            let Some(effect) = effects.get(key) else { continue };
-            add_events(key, &[event_type, DELETION][..1 + usize::from(is_source && effect.is_deleted)]);
-        }
-    } else {
-        for key in command.get_keys() {
-            if let Some(effect) = effects.remove(key) {
-                add_events(key, &describe_effect(command, effect));
+    let name = command.spec.name;
+    let steps: Vec<_> = match describe_move(command).filter(|_| !effects.is_empty()) {
+        Some(steps) => steps.map(|(key, event_type, is_source)| (key, Some((event_type, is_source)))).into(),
+        None => command.get_keys().into_iter().map(|key| (key, None)).collect(),
+    };
+    // These replace their destination by a new key.
+    if let ("rename" | "renamenx" | "copy", [_, (destination, _)]) = (name, &steps[..])
+        && let Some(effect) = effects.get_mut(destination)
+    {
+        effect.is_created = false;
+        events.extend(create_events(destination, &[CREATION]));
+    }
+    for (key, step) in steps {
+        let Some(effect) = effects.get_mut(key) else { continue };
+        let creation = std::mem::take(&mut effect.is_created).then_some(CREATION);
+        let event_types = match step {
+            Some((event_type, is_source)) => {
+                [event_type, DELETION][..1 + usize::from(is_source && effect.is_deleted)].into()
             }
+            None => describe_effect(command, *effect),
+        };
+        events.extend(create_events(key, creation.as_slice()).chain(create_events(key, &event_types)));
+        // Only `MSET` writes a key as often as it names it.
+        if step.is_none() && !name.starts_with("mset") {
+            effects.remove(key);
         }
     }
     events
@@ -275,6 +289,14 @@ fn describe_effect(command: Command<'_>, effect: Effect) -> Vec<EventType> {
     {
         return vec![EXPIRY];
     }
+    if name == "hsetex" && has_time_option(&arguments[2..arguments.len().min(5)]) {
+        let removals =
+            [(!effect.has_written_element).then_some(FIELD_EXPIRY), effect.is_deleted.then_some(DELETION)];
+        return [(b'h', "hset"), (b'h', "hexpire")]
+            .into_iter()
+            .chain(removals.into_iter().flatten())
+            .collect();
+    }
     if removal.is_some() || effect.is_deleted {
         return removal.into_iter().chain(effect.is_deleted.then_some(DELETION)).collect();
     }
@@ -290,9 +312,6 @@ fn describe_effect(command: Command<'_>, effect: Effect) -> Vec<EventType> {
         "getex" | "persist" => vec![if effect.has_deadline { NEW_DEADLINE } else { (b'g', "persist") }],
         "copy" => vec![(b'g', "copy_to")],
         "restore" => vec![(b'g', name)],
-        "hsetex" if has_time_option(&arguments[2..arguments.len().min(5)]) => {
-            vec![(b'h', "hset"), (b'h', "hexpire")]
-        }
         "hset" | "hmset" | "hsetnx" | "hsetex" => vec![(b'h', "hset")],
         "hincrby" | "hincrbyfloat" | "hpersist" => vec![(b'h', name)],
         "hgetex" if is_keyword(arguments[2], "persist") => vec![(b'h', "hpersist")],
@@ -310,7 +329,7 @@ fn describe_effect(command: Command<'_>, effect: Effect) -> Vec<EventType> {
         "zadd" | "zrangestore" | "zunionstore" | "zinterstore" | "zdiffstore" => vec![(b'z', name)],
         "lpush" | "rpush" | "lset" | "linsert" => vec![(b'l', name)],
         "lpushx" | "rpushx" => vec![(b'l', &name[..5])],
-        "xadd" if effect.has_deleted_element => vec![(b't', name), (b't', "xtrim")],
+        "xadd" if effect.has_deleted_element || !effect.has_new_entry => vec![(b't', name), (b't', "xtrim")],
         "xadd" | "xtrim" | "xdel" | "xsetid" => vec![(b't', name)],
         "xreadgroup" | "xclaim" | "xautoclaim" if effect.has_new_consumer => vec![NEW_CONSUMER],
         "xgroup" => match Keyword::new(arguments[1]).as_bytes() {

@@ -4,6 +4,7 @@
 //! the number of seeds.
 
 mod dump;
+mod notifications;
 
 use std::io::{ErrorKind, Read, Write};
 use std::os::unix::net::UnixStream;

@@ -133,6 +133,7 @@ const TEMPLATES: &[&str] = &[
     "RENAME|RENAMENX $string,$string|$hash,$hash|$set,$set|$zset,$zset|$list,$list|$stream,$stream",
     "EXPIRE|PEXPIRE $any $ttl ?NX|XX",
     "EXPIREAT,$any,$seconds|PEXPIREAT,$any,$milliseconds ?NX|XX|GT|LT ?XX|GT",
+    "PUBLISH|SPUBLISH $string $value",
     "PING|ECHO|NOSUCHCOMMAND ?$value",
 ];
 

@@ -32,6 +32,7 @@ pub struct Partition {
     pub now: WallTime,
     pub latest_wall_time: WallTime,
     pub is_doubt_new: bool,
+    pub receives_events: bool,
     pub partition_time: WallTime,
     pub version: Version,
     pub seed: u64,
@@ -112,6 +113,7 @@ impl Partition {
         let mut request = Request::new(body, envelope, self.protocol);
         request.options.scripts = Some(ScriptAccess { engine: &engine, key_prefixes: &key_prefixes });
         request.options.pop_epoch = self.pop_epoch;
+        request.options.audience.receives_events = self.receives_events;
         request.options.full_disk_error = self.full_disk_error;
         let environment = Environment {
             latest_wall_time: self.latest_wall_time,
