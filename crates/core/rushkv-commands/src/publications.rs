@@ -85,9 +85,16 @@ pub fn find_routing_key(channel: &[u8]) -> Option<&[u8]> {
     (!channel.starts_with(KEYEVENT_PREFIX)).then(|| channel.strip_prefix(KEYSPACE_PREFIX).unwrap_or(channel))
 }
 
-/// Returns whether a user with `key_prefixes` may use `channel`. That of the notifications of a key counts as the key.
+/// Returns whether a user with `key_prefixes` may use `channel`. That of the notifications of a key counts as the key, and
+/// that of an event as all keys.
 pub fn is_channel_permitted(key_prefixes: &[String], channel: &[u8]) -> bool {
-    is_key_permitted(key_prefixes, channel.strip_prefix(KEYSPACE_PREFIX).unwrap_or(channel))
+    is_key_permitted(key_prefixes, find_routing_key(channel).unwrap_or_default())
+}
+
+/// Returns whether that user may use every channel that starts with `prefix`.
+pub fn is_channel_prefix_permitted(key_prefixes: &[String], prefix: &[u8]) -> bool {
+    let covers_all_keys = [KEYSPACE_PREFIX, KEYEVENT_PREFIX].iter().any(|other| other.starts_with(prefix));
+    is_channel_permitted(key_prefixes, if covers_all_keys { &[] } else { prefix })
 }
 
 /// Fails if the channel name or pattern `name` is too long.

@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use rushkv_commands::match_glob;
-use rushkv_commands::publications::{ChannelKind, find_routing_key, is_channel_permitted};
+use rushkv_commands::publications::{
+    ChannelKind, find_routing_key, is_channel_permitted, is_channel_prefix_permitted,
+};
 use rushkv_types::{Slot, compute_slot};
 use serde::{Deserialize, Serialize};
 
@@ -42,10 +44,10 @@ fn get_literal_prefix(pattern: &[u8]) -> &[u8] {
 impl TopicKind {
     /// Returns whether a user with `key_prefixes` may subscribe to `name`. A pattern must match only permitted channels.
     pub fn is_permitted(self, key_prefixes: &[String], name: &[u8]) -> bool {
-        is_channel_permitted(
-            key_prefixes,
-            if self == Self::Pattern { get_literal_prefix(name) } else { name },
-        )
+        match self {
+            Self::Pattern => is_channel_prefix_permitted(key_prefixes, get_literal_prefix(name)),
+            Self::Channel | Self::ShardChannel => is_channel_permitted(key_prefixes, name),
+        }
     }
 }
 
@@ -183,5 +185,17 @@ mod tests {
             |name: &str| TopicKind::Pattern.is_permitted(&["chat:".to_owned()], name.as_bytes());
         assert!(is_permitted("chat:*") && is_permitted("__keyspace@0__:chat:?"));
         assert!(!is_permitted("*") && !is_permitted("chat?1") && !is_permitted("__keyevent@0__:chat:*"));
+    }
+
+    #[test]
+    fn prefix_of_the_notification_channels_reveals_no_other_key() {
+        for prefix in ["_", "__key", "__keyspace@0__:", "__keyevent@0__:"] {
+            let is_permitted =
+                |kind: TopicKind, name: &str| kind.is_permitted(&[prefix.to_owned()], name.as_bytes());
+            assert!(!is_permitted(TopicKind::Pattern, &format!("{prefix}*")), "{prefix}");
+            assert!(!is_permitted(TopicKind::Pattern, "__keyevent@0__:s*"), "{prefix}");
+            assert!(!is_permitted(TopicKind::Channel, "__keyevent@0__:set"), "{prefix}");
+            assert!(is_permitted(TopicKind::Pattern, &format!("__keyspace@0__:{prefix}*")), "{prefix}");
+        }
     }
 }
