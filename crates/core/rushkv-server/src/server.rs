@@ -627,7 +627,7 @@ impl Node for Server {
         let turn_duration = host.read_clock() - started_at;
         // Frames and large replies can saturate a server whose execution stays within its budget.
         let has_backlog = !self.has_turn_budget()
-            || self.turn.request_count > 0 && turn_duration > self.settings.max_turn_duration * 4;
+            || self.turn.request_count > 0 && turn_duration > self.settings.max_turn_duration * 2;
         self.replicator.record_turn(has_backlog, self.waiting.has_pending_load());
         let is_write_throttled = self.store.is_write_throttled();
         self.replicator.observe_store(self.store.take_submitted_reads(), is_write_throttled);

@@ -90,7 +90,7 @@ impl ServerSettings {
             max_waiting_requests: 4096,
             full_read_bytes: rushkv_types::driver::CLIENT_READ_BYTES,
             max_requests_per_turn: 1024,
-            max_turn_duration: Duration::from_micros(500),
+            max_turn_duration: rushkv_types::CLIENT_TIME_PER_TURN,
             reply_timeout: DEFAULT_REPLY_TIMEOUT,
             // It exceeds TCP's retransmission timeout of 200 ms, and fits into a stop.
             pipeline_silence: MIN_SERVER_REPLY_TIMEOUT / 2,
