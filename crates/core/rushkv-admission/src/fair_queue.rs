@@ -1,4 +1,4 @@
-//! Start-time fair queueing: users get equal shares of the service, and so do the connections of each user.
+//! Start-time fair queueing: groups, such as users, get equal shares of the service, and so do the connections of each group.
 //!
 //! A connection that has used less than its share is served next, however many others have a backlog. Among equal shares,
 //! the shorter input goes first.
@@ -23,7 +23,7 @@ struct Entry {
     size_class: Option<u32>,
     insertion_number: u64,
     connection: u64,
-    user_index: usize,
+    group_index: usize,
 }
 
 /// The connections that have executable input.
@@ -33,7 +33,7 @@ pub struct FairQueue {
     insertion_count: u64,
     /// The start of the latest round.
     current_time: VirtualTime,
-    /// The number of entries of each user.
+    /// The number of entries of each group.
     connection_counts: Vec<u32>,
 }
 
@@ -48,26 +48,26 @@ impl FairQueue {
     pub fn push_connection(
         &mut self,
         connection: u64,
-        user_index: usize,
+        group_index: usize,
         finish_time: VirtualTime,
         input_bytes: usize,
     ) {
-        self.connection_counts.resize(self.connection_counts.len().max(user_index + 1), 0);
-        self.connection_counts[user_index] += 1;
+        self.connection_counts.resize(self.connection_counts.len().max(group_index + 1), 0);
+        self.connection_counts[group_index] += 1;
         self.insertion_count += 1;
         self.entries.push(Reverse(Entry {
             start_time: finish_time.max(self.current_time),
             size_class: input_bytes.checked_ilog2(),
             insertion_number: self.insertion_count,
             connection,
-            user_index,
+            group_index,
         }));
     }
 
     /// Removes the connection that gets the next round.
     pub fn pop_connection(&mut self) -> Option<u64> {
-        let Reverse(Entry { start_time, connection, user_index, .. }) = self.entries.pop()?;
-        self.connection_counts[user_index] -= 1;
+        let Reverse(Entry { start_time, connection, group_index, .. }) = self.entries.pop()?;
+        self.connection_counts[group_index] -= 1;
         self.current_time = start_time;
         Some(connection)
     }
@@ -79,8 +79,8 @@ impl FairQueue {
     }
 
     /// Returns the end of the current round, which has had `cost`, in any unit.
-    pub fn finish_round(&self, user_index: usize, cost: u64) -> VirtualTime {
-        let connection_count = 1 + self.connection_counts.get(user_index).copied().unwrap_or(0);
+    pub fn finish_round(&self, group_index: usize, cost: u64) -> VirtualTime {
+        let connection_count = 1 + self.connection_counts.get(group_index).copied().unwrap_or(0);
         VirtualTime(self.current_time.0 + u128::from(cost) * u128::from(connection_count))
     }
 }
@@ -97,9 +97,9 @@ mod tests {
         });
         for _ in 0..10_000 {
             let connection = queue.pop_connection().unwrap();
-            let (user_index, cost) = (usize::from(connection > 0), 10 + connection);
-            user_costs[user_index] += cost;
-            queue.push_connection(connection, user_index, queue.finish_round(user_index, cost), 1);
+            let (group_index, cost) = (usize::from(connection > 0), 10 + connection);
+            user_costs[group_index] += cost;
+            queue.push_connection(connection, group_index, queue.finish_round(group_index, cost), 1);
         }
         assert!(user_costs[0].abs_diff(user_costs[1]) < user_costs[0] / 20, "{user_costs:?}");
         queue.push_connection(99, 1, VirtualTime(0), 1);

@@ -9,8 +9,12 @@ use std::ops::Range;
 
 use rushkv_types::{Duration, Instant};
 
-use crate::tuning::{ARRIVAL_RESOLUTION, BURST_BYTES, FAST_GROWTH, MAX_QUEUE_DELAY, MAX_READ_AHEAD_BYTES};
-use crate::{Capacity, Contention, OverloadDetector};
+use crate::tuning::{
+    ARRIVAL_RESOLUTION, BURST_BYTES, EXCESS_BACKLOG_DURATION, FAST_GROWTH, MAX_QUEUE_DELAY,
+    MAX_READ_AHEAD_BYTES, PIPELINE_BURST_DURATION,
+};
+use crate::usual_demand::UsualDemand;
+use crate::{Contention, OverloadDetector};
 
 /// Further input joins the last chunk.
 const MAX_CHUNK_COUNT: usize = 1024;
@@ -48,9 +52,34 @@ impl Backlog {
 pub struct InputQueue {
     backlog: Option<Backlog>,
     detector: OverloadDetector,
+    demand: UsualDemand,
 }
 
 impl InputQueue {
+    /// Records that `byte_count` bytes have been read, whether or not they have to wait.
+    #[inline]
+    pub fn record_read(&mut self, byte_count: usize, now: Instant) {
+        self.demand.record_arrival(byte_count as u64, self.is_excess(now), now);
+    }
+
+    /// Returns whether the connection sends more than usual. A new one has no usual demand.
+    #[inline]
+    pub fn is_demand_exceeded(&self, now: Instant) -> bool {
+        self.is_shedding(now) || self.demand.is_exceeded()
+    }
+
+    /// Returns whether the connection causes its backlog itself, so that it should yield to those with their usual demand.
+    #[inline]
+    pub fn is_excess(&self, now: Instant) -> bool {
+        self.is_shedding(now)
+            || (self.get_backlog_duration(now) >= EXCESS_BACKLOG_DURATION && self.demand.is_exceeded())
+    }
+
+    /// Records that the client has shed requests of this connection itself.
+    pub fn record_refusal(&mut self, now: Instant) {
+        self.detector.record_refusal(now);
+    }
+
     /// Records that the connection now has `byte_count` unexecuted bytes, which may include complete requests.
     #[inline]
     pub fn record_input(&mut self, byte_count: usize, now: Instant) {
@@ -74,7 +103,7 @@ impl InputQueue {
         if now - last_chunk.arrived_at >= ARRIVAL_RESOLUTION && backlog.later_chunks.len() < MAX_CHUNK_COUNT {
             backlog.later_chunks.push_back(Chunk { start_offset, arrived_at: now });
         }
-        if now - backlog.burst_start.0 >= FAST_GROWTH.period {
+        if now - backlog.burst_start.0 >= PIPELINE_BURST_DURATION {
             backlog.burst_start = (now, former_bytes);
         }
         backlog.is_burst |= byte_count >= backlog.burst_start.1 + BURST_BYTES;
@@ -122,13 +151,13 @@ impl InputQueue {
     }
 
     /// Returns the offsets in the unexecuted input at which a request with keys must be refused. `surges` is shared by the
-    /// connections, among which `source` identifies this one.
+    /// connections, among which `source` identifies this one. While the server `is_taking_over`, a higher demand is no surge.
     #[inline]
     pub fn find_refused_input(
         &mut self,
         source: u64,
         surges: &mut Contention,
-        capacity: Capacity,
+        is_taking_over: bool,
         now: Instant,
     ) -> Range<usize> {
         let was_shedding = self.is_shedding(now);
@@ -136,7 +165,9 @@ impl InputQueue {
         let is_eligible = backlog.has_read && !backlog.is_burst;
         // The first period of growth needs no contention, because it is what shows it.
         let is_alone = (was_shedding || self.detector.is_growing()) && !surges.record_activity(source, now);
-        self.detector.update_state(is_eligible && !is_alone, capacity, now);
+        // With the usual demand, the backlog is due to a fault or to other connections.
+        let fast_rule = (self.demand.is_exceeded() && !is_taking_over).then_some(&FAST_GROWTH);
+        self.detector.update_state(is_eligible && !is_alone, fast_rule, now);
         let Backlog { executed_offset, end_offset, first_chunk, .. } = *backlog;
         let is_expired = |chunk: &Chunk| now - chunk.arrived_at >= MAX_QUEUE_DELAY;
         if self.detector.is_shedding(now) && is_expired(&first_chunk) {
@@ -173,8 +204,9 @@ mod tests {
             for (source, queue, byte_count) in &mut queues {
                 let now = get_time(time_ms);
                 *byte_count += get_arrival(time_ms);
+                queue.record_read(get_arrival(time_ms), now);
                 queue.record_input(*byte_count, now);
-                let refused = queue.find_refused_input(*source, &mut surges, Capacity::Normal, now);
+                let refused = queue.find_refused_input(*source, &mut surges, false, now);
                 let skipped_bytes = if refused.start < 1_000 { refused.len() } else { 0 };
                 let consumed_bytes = (1_000 + skipped_bytes).min(*byte_count);
                 queue.record_execution(consumed_bytes, has_read);

@@ -13,6 +13,7 @@ mod overload;
 mod rate_limiter;
 mod service_rate;
 pub mod tuning;
+mod usual_demand;
 
 pub use concurrency_limit::{ConcurrencyLimit, PacingWindow};
 pub use contention::Contention;

@@ -3,7 +3,7 @@
 //! A burst and an outage leave a backlog that only shrinks. A caller with a fixed concurrency adds no more work than is served.
 //! Only an overload makes the backlog grow for several periods while it is being served.
 
-use rushkv_types::Instant;
+use rushkv_types::{Duration, Instant};
 
 use crate::tuning::{FAST_GROWTH, GrowthRule, SHEDDING_TIMEOUT, SLOW_GROWTH};
 
@@ -22,7 +22,9 @@ struct Growth {
     started_at: Instant,
     arrived_count: u64,
     served_count: u64,
+    /// The number and the total duration of the consecutive periods of growth.
     period_count: u32,
+    duration: Duration,
 }
 
 impl Growth {
@@ -32,17 +34,20 @@ impl Growth {
             let has_grown = is_eligible
                 && self.served_count > 0
                 && self.arrived_count * 100 >= self.served_count * rule.min_load_percent;
-            let period_count = if has_grown { self.period_count + 1 } else { 0 };
-            *self = Self { started_at: now, period_count, ..Self::default() };
+            let (period_count, duration) = match has_grown {
+                true => (self.period_count + 1, self.duration + (now - self.started_at)),
+                false => Default::default(),
+            };
+            *self = Self { started_at: now, period_count, duration, ..Self::default() };
         }
-        self.period_count >= rule.period_count
+        self.period_count >= 2 && self.duration >= rule.duration
     }
 }
 
 /// Decides whether one queue sheds load. The work may be counted in any unit.
 #[derive(Clone, Copy, Default)]
 pub struct OverloadDetector {
-    /// For [`FAST_GROWTH`] and [`SLOW_GROWTH`].
+    /// For the fast rule and [`SLOW_GROWTH`].
     growths: [Growth; 2],
     /// While it sheds, the time of the latest refusal.
     refused_at: Option<Instant>,
@@ -73,11 +78,11 @@ impl OverloadDetector {
     }
 
     /// Updates the decision. A period counts as growth only if the caller's own conditions hold at its end, which `is_eligible`
-    /// states.
+    /// states. Without a `fast_rule`, only [`SLOW_GROWTH`] applies.
     #[inline]
-    pub fn update_state(&mut self, is_eligible: bool, capacity: Capacity, now: Instant) {
+    pub fn update_state(&mut self, is_eligible: bool, fast_rule: Option<&GrowthRule>, now: Instant) {
         let [fast, slow] = &mut self.growths;
-        if fast.advance_period(&FAST_GROWTH, is_eligible && capacity == Capacity::Normal, now)
+        if fast.advance_period(fast_rule.unwrap_or(&FAST_GROWTH), is_eligible && fast_rule.is_some(), now)
             | slow.advance_period(&SLOW_GROWTH, is_eligible, now)
         {
             self.restart_observation(now);
@@ -104,31 +109,34 @@ mod tests {
     use crate::get_time;
 
     /// Returns the millisecond at which shedding starts. `get_work` yields the arrived and the served work of each.
-    fn find_shedding_start(capacity: Capacity, get_work: impl Fn(u64) -> (u64, u64)) -> Option<u64> {
+    fn find_shedding_start(
+        fast_rule: Option<&GrowthRule>,
+        get_work: impl Fn(u64) -> (u64, u64),
+    ) -> Option<u64> {
         let mut detector = OverloadDetector::default();
         (1..10_000).find(|&time_ms| {
             let (arrived_count, served_count) = get_work(time_ms);
             detector.record_arrival(arrived_count);
             detector.record_service(served_count);
-            detector.update_state(true, capacity, get_time(time_ms));
+            detector.update_state(true, fast_rule, get_time(time_ms));
             detector.is_shedding(get_time(time_ms))
         })
     }
 
     #[test]
     fn surge_is_shed_early_and_any_other_overload_late() {
-        assert_eq!(find_shedding_start(Capacity::Normal, |_| (300, 100)), Some(150));
-        assert_eq!(find_shedding_start(Capacity::Normal, |_| (110, 100)), Some(2_000));
-        assert_eq!(find_shedding_start(Capacity::Degraded, |_| (300, 100)), Some(2_000));
+        assert_eq!(find_shedding_start(Some(&FAST_GROWTH), |_| (300, 100)), Some(120));
+        assert_eq!(find_shedding_start(Some(&FAST_GROWTH), |_| (110, 100)), Some(2_000));
+        assert_eq!(find_shedding_start(None, |_| (300, 100)), Some(2_000));
     }
 
     #[test]
     fn burst_outage_and_fixed_concurrency_are_not_shed() {
-        let burst = |time_ms| (if time_ms < 90 { 10_000 } else { 0 }, 100);
+        let burst = |time_ms| (if time_ms < 80 { 10_000 } else { 0 }, 100);
         let outage = |time_ms| (80, if (20..5_020).contains(&time_ms) { 0 } else { 100 });
         let fixed_concurrency = |time_ms| (if time_ms == 1 { 500_000 } else { 100 }, 100);
-        assert_eq!(find_shedding_start(Capacity::Normal, burst), None);
-        assert_eq!(find_shedding_start(Capacity::Normal, outage), None);
-        assert_eq!(find_shedding_start(Capacity::Normal, fixed_concurrency), None);
+        assert_eq!(find_shedding_start(Some(&FAST_GROWTH), burst), None);
+        assert_eq!(find_shedding_start(Some(&FAST_GROWTH), outage), None);
+        assert_eq!(find_shedding_start(Some(&FAST_GROWTH), fixed_concurrency), None);
     }
 }

@@ -7,25 +7,44 @@ pub const MAX_QUEUE_DELAY: Duration = Duration::from_millis(30);
 /// Shedding ends after this time without a refusal.
 pub(crate) const SHEDDING_TIMEOUT: Duration = Duration::from_millis(500);
 
-/// A backlog is an overload once it has grown in `period_count` consecutive periods.
-pub(crate) struct GrowthRule {
-    pub period: Duration,
-    pub period_count: u32,
+/// A backlog is an overload once it has grown for `duration`, in at least two consecutive periods. A period is longer than `period` if
+/// its queue is not inspected in time.
+pub struct GrowthRule {
+    pub(crate) period: Duration,
+    pub(crate) duration: Duration,
     /// The least ratio of the arrived to the served work in each period.
-    pub min_load_percent: u64,
+    pub(crate) min_load_percent: u64,
 }
 
 /// The rule for a surge. It ends before the queue delay at three times the capacity is much above 100 ms.
-pub(crate) const FAST_GROWTH: GrowthRule =
-    GrowthRule { period: Duration::from_millis(50), period_count: 3, min_load_percent: 130 };
+pub(crate) const FAST_GROWTH: GrowthRule = GrowthRule {
+    period: Duration::from_millis(40),
+    duration: Duration::from_millis(120),
+    min_load_percent: 130,
+};
+/// The rule for a native client, which knows that its caller has added the calls.
+pub const DEMAND_GROWTH: GrowthRule = GrowthRule { min_load_percent: 110, ..FAST_GROWTH };
 /// The rule for a slight overload or a degraded server. It outlasts the transfer of that server's primaries.
-pub(crate) const SLOW_GROWTH: GrowthRule =
-    GrowthRule { period: Duration::from_millis(500), period_count: 4, min_load_percent: 103 };
+pub(crate) const SLOW_GROWTH: GrowthRule = GrowthRule {
+    period: Duration::from_millis(500),
+    duration: Duration::from_secs(2),
+    min_load_percent: 103,
+};
+
+/// A connection's demand is the usual one up to this percentage of its average, plus a burst of this size and of the bytes of this time.
+pub(crate) const USUAL_DEMAND_PERCENT: u64 = 150;
+pub(crate) const DEMAND_BURST_BYTES: u64 = 1 << 10;
+pub(crate) const DEMAND_BURST_DURATION: Duration = Duration::from_millis(30);
+/// The period over which that demand is measured.
+pub(crate) const DEMAND_PERIOD: Duration = Duration::from_millis(500);
+/// A connection with a higher demand yields to the others once it has had a backlog for this long.
+pub(crate) const EXCESS_BACKLOG_DURATION: Duration = Duration::from_millis(5);
 
 /// Input that arrives within this time is admitted or refused together.
 pub(crate) const ARRIVAL_RESOLUTION: Duration = Duration::from_millis(2);
-/// A backlog that grows by this much in one period of [`FAST_GROWTH`] is a pipeline that was prepared in advance.
+/// A backlog that grows by this much in this time is a pipeline that was prepared in advance.
 pub(crate) const BURST_BYTES: usize = 2 << 20;
+pub(crate) const PIPELINE_BURST_DURATION: Duration = Duration::from_millis(50);
 /// The most input of one connection that is read in order to observe its growth.
 pub(crate) const MAX_READ_AHEAD_BYTES: usize = 16 << 20;
 /// Two sources contend if both were active within this time.
@@ -45,12 +64,16 @@ pub const CONCURRENCY_PERIOD: Duration = Duration::from_millis(10);
 /// After this time without congestion a concurrency limit doubles in each period, and after four times as long it ends.
 pub(crate) const RECOVERY_DELAY: Duration = Duration::from_millis(100);
 /// A proxy is congested if its calls wait this long for their servers.
-pub const MAX_CALL_QUEUE_DELAY: Duration = Duration::from_millis(15);
+pub const MAX_CALL_QUEUE_DELAY: Duration = Duration::from_millis(10);
+/// The same for a connection that waits for the time slice of the excess connections.
+pub const MAX_SLICE_DELAY: Duration = Duration::from_millis(20);
 /// The same for a task that waits for a thread which other connections need too.
 pub const MAX_THREAD_DELAY: Duration = Duration::from_millis(4);
+/// The connections of a proxy thread that have an excess demand let all other tasks run at this interval.
+pub const EXCESS_TIME_SLICE: Duration = Duration::from_millis(1);
 /// A connection of a user with a rate limit has as many requests in progress as have finished in this time, plus one.
 pub(crate) const PACING_PERIOD: Duration = Duration::from_millis(50);
-pub(crate) const MIN_CONCURRENCY: usize = 4;
+pub(crate) const MIN_CONCURRENCY: usize = 2;
 
 /// A server reports its load to a native client that has had a backlog there for this long, and then at this interval.
 pub const LOAD_REPORT_INTERVAL: Duration = Duration::from_millis(5);

@@ -22,7 +22,7 @@ pub use fence_table::FenceTable;
 pub use pipeline::{BatchId, Pipeline, ReplyAllowance, StepResult};
 pub use rushkv_commands::changes;
 pub use sans_io::{
-    CallReply, CallResult, ClientCore, ClientCounters, Flow, MIN_REPLY_TIMEOUT, QueueState, Request,
-    ServerIndex, Transport, WriteId,
+    CallReply, CallResult, ClientCore, ClientCounters, Flow, MIN_REPLY_TIMEOUT, Request, ServerIndex,
+    Transport, WriteId,
 };
 pub use settings::{ClientSettings, Credentials};

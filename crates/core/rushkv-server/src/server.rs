@@ -335,6 +335,7 @@ impl Server {
                     self.first_promoted_at = self.now;
                 }
                 self.promoted_partitions.insert(partition);
+                self.clients.scheduler.record_promotion(self.now);
                 self.announce_role(partition, true);
                 self.lost_watches.handle_promotion(partition, self.now);
                 self.monitor.reconfigurations.record_promotion(partition, self.now);

@@ -398,7 +398,7 @@ impl<Stream: AsyncRead + AsyncWrite + Unpin> Connection<Stream> {
         let allowance = self.admission.begin_pass(
             session.state.id,
             session.client.as_ref(),
-            &session.requests,
+            &mut session.requests,
             input.len(),
             now,
         );
@@ -458,6 +458,7 @@ impl<Stream: AsyncRead + AsyncWrite + Unpin> Connection<Stream> {
                 .input
                 .record_execution(offset, std::mem::take(&mut session.requests.has_new_read)),
         }
+        self.admission.limit.record_count(session.requests.count_admitted_steps());
         // A grant covers one request.
         self.has_input_grant &= offset == 0;
         self.socket.input.consume_bytes(offset);
@@ -563,9 +564,15 @@ impl<Stream: AsyncRead + AsyncWrite + Unpin> Connection<Stream> {
         let mut check_timer = (needs_timer || self.is_stopping).then(|| Box::pin(sleep(check_interval)));
         let (mut read_bytes, was_write_blocked) = (0, self.socket.is_write_blocked);
         let is_idle = self.session.requests.is_empty() && self.socket.input.get_bytes().is_empty();
+        let mut has_progress = false;
+        if self.session.requests.is_excess {
+            has_progress = poll_fn(|context| Poll::Ready(self.socket.poll_output(context))).await?.is_ready();
+            // Boxing the rare path keeps the future of an idle connection small.
+            Box::pin(self.admission.wait_for_slice()).await;
+        }
         poll_fn(|context| {
             self.authentication_timer.check_timeout(context)?;
-            let mut has_progress = self.socket.poll_output(context)?.is_ready();
+            has_progress |= self.socket.poll_output(context)?.is_ready();
             has_progress |= self.session.requests.poll_results(context).is_ready();
             if let Some(attachment) = &self.session.attachment {
                 has_progress |=
@@ -583,6 +590,7 @@ impl<Stream: AsyncRead + AsyncWrite + Unpin> Connection<Stream> {
         })
         .await?;
         if read_bytes > 0 {
+            self.admission.input.record_read(read_bytes, read_clock());
             let is_idle = is_idle && self.socket.output.get_byte_count() == 0;
             let now = read_clock();
             self.resend_risk.record_input(read_bytes, is_idle, now);

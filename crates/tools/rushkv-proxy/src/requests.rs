@@ -24,6 +24,9 @@ const MIN_BACKLOG_STEP_COUNT: usize = 256;
 /// The most shed commands that one step stands for. Their replies take memory only once it is the oldest.
 const MAX_SHED_RUN_LENGTH: u32 = 1024;
 
+/// The calls of other connections that may pass those of one with an excess demand, in the queue of a server.
+const EXCESS_PASSING_CALL_COUNT: usize = 4096;
+
 /// What the result of a step is for.
 enum Purpose {
     /// It is the reply to a request.
@@ -54,6 +57,10 @@ pub struct Requests {
     pub finished_count: u64,
     /// Whether the last command is an `RKV.ONCE`.
     is_last_repeatable: bool,
+    /// The steps that stand for shed commands.
+    shed_step_count: usize,
+    /// Whether the connection has an excess demand beside others.
+    pub is_excess: bool,
 }
 
 impl Requests {
@@ -72,6 +79,8 @@ impl Requests {
             has_timed_out: false,
             finished_count: 0,
             is_last_repeatable: false,
+            shed_step_count: 0,
+            is_excess: false,
         }
     }
 
@@ -81,6 +90,10 @@ impl Requests {
 
     pub fn get_step_count(&self) -> usize {
         self.pipeline.get_step_count()
+    }
+
+    pub fn count_admitted_steps(&self) -> usize {
+        self.get_step_count() - self.shed_step_count
     }
 
     pub fn get_request_bytes(&self) -> usize {
@@ -137,7 +150,10 @@ impl Requests {
     pub fn push_shed_command(&mut self) {
         match self.pipeline.get_last_token() {
             Some((Purpose::Shed(count @ ..MAX_SHED_RUN_LENGTH), _)) => *count += 1,
-            _ => self.pipeline.push_reply(&[], (Purpose::Shed(1), None)),
+            _ => {
+                self.shed_step_count += 1;
+                self.pipeline.push_reply(&[], (Purpose::Shed(1), None));
+            }
         }
     }
 
@@ -178,7 +194,8 @@ impl Requests {
         }
         let is_resp3 = protocol == Protocol::Resp3;
         let has_memory = self.pipeline.send_batches(allowance, |request, batch| {
-            let flow = Some(Flow { id, call_count: self.sender.strong_count() - 1 });
+            let passing_count = if self.is_excess { EXCESS_PASSING_CALL_COUNT } else { 0 };
+            let flow = Some(Flow { id, call_count: self.sender.strong_count() - 1 + passing_count });
             client.submit_batch(Request { is_resp3, flow, ..request }, batch, &self.sender)
         });
         if !has_memory && client.reply_timeout.is_some_and(|timeout| timeout.is_zero()) {
@@ -229,6 +246,7 @@ impl Requests {
                     output.adopt_reply(reply);
                 }
                 (&mut Purpose::Shed(count), _) => {
+                    self.shed_step_count -= 1;
                     self.metrics.count_shed_commands(count.into());
                     output.adopt_reply(OVERLOADED_REPLY.repeat(count as usize));
                 }

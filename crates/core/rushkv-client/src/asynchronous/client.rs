@@ -168,9 +168,9 @@ impl Client {
         self.driver.lock_core().estimate_time_before_jump(self.driver.read_clock(), duration)
     }
 
-    /// See [`crate::ClientCore::get_queue_state`].
-    pub fn get_queue_state(&self) -> crate::QueueState {
-        self.driver.lock_core().get_queue_state(self.driver.read_clock())
+    /// See [`crate::ClientCore::get_queue_delay`].
+    pub fn get_queue_delay(&self) -> std::time::Duration {
+        self.driver.lock_core().get_queue_delay(self.driver.read_clock())
     }
 
     /// See [`crate::ClientCore::may_be_rate_limited`].

@@ -9,7 +9,7 @@
 
 use std::cmp::Reverse;
 
-use rushkv_admission::tuning::{CONCURRENCY_PERIOD, LOAD_REPORT_LIFETIME};
+use rushkv_admission::tuning::{CONCURRENCY_PERIOD, DEMAND_GROWTH, LOAD_REPORT_LIFETIME};
 use rushkv_admission::{Capacity, ConcurrencyLimit, OverloadDetector};
 use rushkv_types::{Duration, Instant};
 
@@ -21,13 +21,12 @@ const SAMPLE_INTERVAL: Duration = Duration::from_millis(40);
 /// The growth of fewer unfinished calls for one server may be random.
 const MIN_SURGE_CALL_COUNT: u64 = 128;
 
-/// The queue of calls that wait in a client for servers with a backlog.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct QueueState {
-    /// The age of its oldest call.
-    pub delay: Duration,
-    /// The state of that call's server.
-    pub capacity: Capacity,
+/// The reasons for which a growing backlog may be shed.
+#[derive(Clone, Copy)]
+pub(super) struct SheddingReasons {
+    is_surge: bool,
+    /// Whether the next call has used two thirds of its timeout.
+    is_near_timeout: bool,
 }
 
 /// The numbers of unfinished calls at one time.
@@ -45,7 +44,7 @@ pub(super) struct ServerLoad {
     report: Option<(Instant, Capacity)>,
     /// The latest report that has not lowered `limit`.
     unused_report_at: Option<Instant>,
-    limit: ConcurrencyLimit,
+    pub limit: ConcurrencyLimit,
     pub detector: OverloadDetector,
     /// Whether `detector` was shedding at the latest tick.
     pub is_shedding: bool,
@@ -57,6 +56,9 @@ pub(super) struct ServerLoad {
 
 impl ServerLoad {
     pub fn record_report(&mut self, is_degraded: bool, now: Instant) {
+        if self.report.is_none() {
+            self.detector.restart_observation(now);
+        }
         self.report = Some((now, if is_degraded { Capacity::Degraded } else { Capacity::Normal }));
         self.unused_report_at = Some(now);
     }
@@ -75,23 +77,33 @@ impl ServerLoad {
         self.limit.update_limit(call_count as usize, now, detect_congestion) as u64
     }
 
-    /// Decides whether to shed, given the unfinished calls for this server and for all. Shedding starts only if `may_start`.
-    pub fn update_state(&mut self, server_count: u64, client_count: u64, may_start: bool, now: Instant) {
+    /// Decides whether to shed, given the unfinished calls for this server and for all.
+    pub fn update_state(
+        &mut self,
+        server_count: u64,
+        client_count: u64,
+        reasons: SheddingReasons,
+        now: Instant,
+    ) {
         self.report.take_if(|(time, _)| now - *time >= LOAD_REPORT_LIFETIME);
         let (sample, [older, newer]) = (Sample { taken_at: now, server_count, client_count }, self.samples);
-        if let Some((_, capacity)) = self.report {
+        if self.report.is_some() {
             // A caller with a fixed concurrency may shift its calls to a slow server, but does not add any.
             let has_added_calls =
                 2 * client_count + older.server_count > 2 * older.client_count + server_count;
-            self.detector.update_state(has_added_calls, capacity, now);
+            self.detector.update_state(
+                has_added_calls,
+                (!reasons.is_near_timeout).then_some(&DEMAND_GROWTH),
+                now,
+            );
             if now - newer.taken_at >= SAMPLE_INTERVAL {
                 self.samples = [newer, sample];
             }
         } else {
-            self.detector.restart_observation(now);
             self.samples = [sample; 2];
         }
-        self.is_shedding = self.detector.is_shedding(now) && (self.is_shedding || may_start);
+        self.is_shedding = self.detector.is_shedding(now)
+            && (self.is_shedding || reasons.is_surge || reasons.is_near_timeout);
     }
 }
 
@@ -103,13 +115,14 @@ impl<Token> ClientCore<Token> {
         }
     }
 
-    /// Returns whether a growing backlog for `server` is due to a surge, or has used two thirds of the call timeout.
-    pub(super) fn may_start_shedding(&self, server: ServerIndex, now: Instant) -> bool {
+    pub(super) fn find_shedding_reasons(&self, server: ServerIndex, now: Instant) -> SheddingReasons {
         let link = &self.links[server as usize];
         let next_call = link.queue.peek().and_then(|&Reverse((_, tag))| self.calls.find_call(tag));
-        (link.demand.is_surge() && link.get_backlog_count() >= MIN_SURGE_CALL_COUNT)
-            || next_call
-                .is_some_and(|index| self.get_call_age(index, now) >= self.settings.call_timeout / 3 * 2)
+        let age = next_call.map_or(Duration::ZERO, |index| self.get_call_age(index, now));
+        SheddingReasons {
+            is_surge: link.demand.is_surge() && link.get_backlog_count() >= MIN_SURGE_CALL_COUNT,
+            is_near_timeout: age >= self.settings.call_timeout / 3 * 2,
+        }
     }
 
     /// Returns whether the user has a rate limit, or no server has said yet that it has none.
@@ -117,10 +130,10 @@ impl<Token> ClientCore<Token> {
         self.is_rate_limited || (self.settings.credentials.is_some() && self.partitions.is_empty())
     }
 
-    /// Returns the longest queue of the last moments before `now`.
-    pub fn get_queue_state(&self, now: Instant) -> QueueState {
-        let (state, observed_at) = self.longest_queue;
-        if now - observed_at < 2 * CONCURRENCY_PERIOD { state } else { QueueState::default() }
+    /// Returns the longest wait in the client for a server with a backlog, in the last moments before `now`.
+    pub fn get_queue_delay(&self, now: Instant) -> Duration {
+        let (delay, observed_at) = self.longest_queue;
+        if now - observed_at < 2 * CONCURRENCY_PERIOD { delay } else { Duration::ZERO }
     }
 
     /// Measures the queue of `server` if that has a backlog, and fails its oldest calls if it is overloaded.
@@ -132,7 +145,7 @@ impl<Token> ClientCore<Token> {
         complete: &mut impl FnMut(Token, CallResult<'_>),
     ) {
         while let link = &mut self.links[server as usize]
-            && let Some((_, capacity)) = link.load.report
+            && link.load.report.is_some()
             && let Some(&Reverse((_, tag))) = link.queue.peek()
         {
             let Some(index) = self.calls.find_call(tag) else {
@@ -147,8 +160,8 @@ impl<Token> ClientCore<Token> {
                 || !self.calls.has_caller(index)
             {
                 let (longest, observed_at) = self.longest_queue;
-                if delay >= longest.delay || now - observed_at >= CONCURRENCY_PERIOD {
-                    self.longest_queue = (QueueState { delay, capacity }, now);
+                if delay >= longest || now - observed_at >= CONCURRENCY_PERIOD {
+                    self.longest_queue = (delay, now);
                 }
                 return;
             }

@@ -248,6 +248,7 @@ impl Link {
 
     /// Passes unsent bytes to `transport`.
     pub fn flush_output(&mut self, server: ServerIndex, transport: &mut impl Transport) {
+        self.load.limit.record_count(self.count_window_calls() as usize);
         if self.is_blocked || self.output.is_empty() {
             return;
         }

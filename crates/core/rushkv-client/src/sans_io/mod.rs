@@ -63,7 +63,6 @@ use rushkv_types::{
 };
 
 pub use self::abandonment::WriteId;
-pub use self::admission::QueueState;
 use self::calls::{CallIndex, CallState, CallTable, LARGE_CALL_BYTES, Owner, Phase};
 use self::demand::{DemandSchedule, PartitionDemand};
 use self::fences::Fences;
@@ -223,8 +222,8 @@ pub struct ClientCore<Token> {
     demand_schedule: DemandSchedule,
     typical_latency: TypicalLatency,
     links: Vec<Link>,
-    /// The longest recent queue for a server with a backlog, and when it was observed.
-    longest_queue: (QueueState, Instant),
+    /// The longest recent wait in the queue of a server with a backlog, and when it was observed.
+    longest_queue: (Duration, Instant),
     /// The most unfinished calls since the last tick. That of a caller with a fixed concurrency is constant.
     peak_call_count: usize,
     is_rate_limited: bool,

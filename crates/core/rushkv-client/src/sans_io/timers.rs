@@ -147,9 +147,9 @@ impl<Token> ClientCore<Token> {
             while link.queue.peek().is_some_and(|&Reverse((_, tag))| self.calls.find_call(tag).is_none()) {
                 link.queue.pop();
             }
-            let may_shed = self.may_start_shedding(server, now);
+            let reasons = self.find_shedding_reasons(server, now);
             let link = &mut self.links[server as usize];
-            link.load.update_state(link.get_backlog_count(), peak_call_count as u64, may_shed, now);
+            link.load.update_state(link.get_backlog_count(), peak_call_count as u64, reasons, now);
             if link.load.shed_count > 0 {
                 rushkv_resp::native::write_shed(&mut link.output, std::mem::take(&mut link.load.shed_count));
             }

@@ -13,18 +13,22 @@ use rushkv_types::driver::{ConnectionId, Host};
 use rushkv_types::{Duration, FeatureVersion, Instant};
 
 use super::user_accounts::{UserAccounts, get_account_index};
-use crate::frontend::connection::Connection;
+use crate::frontend::connection::{Connection, Identity};
 use crate::{Server, User};
 
 /// The size of the replies of reads after which a round ends, if other connections wait.
 const REPLY_BYTES_PER_ROUND: usize = 64 << 10;
 /// The bytes of requests and replies that cost as much as one request. A measured time would include the preemptions of the process.
 const REQUEST_COST_BYTES: usize = 256;
-/// The factor for the cost of a connection that sheds, so that those that could still keep up do. It also multiplies the size of
-/// its rounds, whose replies then need fewer writes.
-const SHEDDING_FACTOR: usize = 3;
+/// The factor for the cost of the connections with an excess demand, which together get a seventh as much as their user's others.
+const EXCESS_COST_FACTOR: usize = 7;
+/// The factor for the size of the rounds of a connection that sheds, whose replies then need fewer writes.
+const SHEDDING_ROUND_FACTOR: usize = 3;
 /// A connection that waits for the event loop is read at this interval, so that each read returns many requests.
 const READ_INTERVAL: Duration = Duration::from_millis(8);
+
+/// For this long after a promotion, connections bring the backlog and the requests of the former primary.
+const TAKEOVER_DURATION: Duration = Duration::from_secs(1);
 
 /// What the backlog of a connection waits for, apart from its own limits.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -44,6 +48,8 @@ pub(crate) struct ConnectionSchedule {
     pub input: InputQueue,
     position: Position,
     finish_time: VirtualTime,
+    /// The group in which the connection has joined the [`FairQueue`].
+    group_index: usize,
     load_reported_at: Instant,
     /// Whether the connection has been read since its last flush, and the end of its pause after that.
     was_read: bool,
@@ -59,9 +65,11 @@ impl ConnectionSchedule {
         self.full_read_times = is_full.then(|| (self.full_read_times.map_or(now, |(first, _)| first), now));
     }
 
+    /// Returns the group of the connection in the [`FairQueue`]. The excess connections of a user form their own, so any number of
+    /// them take no more from the others than one does.
     #[inline]
-    fn get_factor(&self, now: Instant) -> usize {
-        if self.input.is_shedding(now) { SHEDDING_FACTOR } else { 1 }
+    fn get_group_index(&self, identity: Identity, now: Instant) -> usize {
+        2 * get_account_index(identity) + usize::from(self.input.is_excess(now))
     }
 
     /// Returns whether input has waited in the connection or in its socket for a whole [`LOAD_REPORT_INTERVAL`].
@@ -98,6 +106,7 @@ pub(crate) struct Scheduler {
     delayed_reads: VecDeque<(Instant, ConnectionId)>,
     surges: Contention,
     service_rate: ServiceRate,
+    takeover_ends_at: Instant,
     /// Whether the current round has executed a read of a key.
     pub has_read: bool,
     /// Whether the feature version permits load reports.
@@ -114,6 +123,7 @@ impl Scheduler {
             delayed_reads: VecDeque::new(),
             surges: Contention::default(),
             service_rate: ServiceRate::default(),
+            takeover_ends_at: Instant::ZERO,
             has_read: false,
             reports_load: false,
             is_storage_busy: false,
@@ -124,6 +134,10 @@ impl Scheduler {
     pub(crate) fn replace_users(&mut self, users: &[User]) {
         self.accounts.replace_users(users);
         self.throttled_accounts = (0..self.accounts.0.len()).collect();
+    }
+
+    pub(crate) fn record_promotion(&mut self, now: Instant) {
+        self.takeover_ends_at = now + TAKEOVER_DURATION;
     }
 
     /// Returns whether a connection waits for nothing but the event loop.
@@ -138,17 +152,18 @@ impl Scheduler {
 
     /// Queues the connection `id`, which has a backlog that it can execute, unless it is waiting already.
     #[inline]
-    pub(crate) fn schedule_connection(&mut self, id: ConnectionId, connection: &mut Connection) {
+    pub(crate) fn schedule_connection(
+        &mut self,
+        id: ConnectionId,
+        connection: &mut Connection,
+        now: Instant,
+    ) {
         let schedule = &mut connection.schedule;
         if schedule.position == Position::None {
             schedule.position = Position::FairQueue;
+            schedule.group_index = schedule.get_group_index(connection.identity, now);
             let input_bytes = connection.input.len() - connection.input_offset;
-            self.queue.push_connection(
-                id,
-                get_account_index(connection.identity),
-                schedule.finish_time,
-                input_bytes,
-            );
+            self.queue.push_connection(id, schedule.group_index, schedule.finish_time, input_bytes);
         }
     }
 
@@ -242,7 +257,8 @@ impl Server {
             match scheduler.has_scheduled() || scheduler.has_throttled() {
                 _ if is_throttled => (0, 0),
                 true => (
-                    scheduler.queue.get_round_size() * schedule.get_factor(self.now),
+                    scheduler.queue.get_round_size()
+                        * if schedule.input.is_shedding(self.now) { SHEDDING_ROUND_FACTOR } else { 1 },
                     self.turn.reply_bytes + REPLY_BYTES_PER_ROUND,
                 ),
                 false => (usize::MAX, usize::MAX),
@@ -251,9 +267,9 @@ impl Server {
         // A native client sheds its own calls.
         let mut refused_offsets = 0..0;
         if !connection.is_native {
-            let capacity = scheduler.get_capacity(schedule);
+            let is_taking_over = self.now < scheduler.takeover_ends_at;
             refused_offsets =
-                schedule.input.find_refused_input(id, &mut scheduler.surges, capacity, self.now);
+                schedule.input.find_refused_input(id, &mut scheduler.surges, is_taking_over, self.now);
             if is_throttled
                 && connection.resend_risk.has_write()
                 && self.reply_timeouts.has_timed_out(&self.clients, id)
@@ -286,10 +302,10 @@ impl Server {
         if scheduler.has_scheduled() {
             let transferred_bytes =
                 byte_count - round.shed_bytes + self.turn.reply_bytes - round.start_reply_bytes;
-            let cost = (schedule.get_factor(self.now)
-                * (round.request_count * REQUEST_COST_BYTES + transferred_bytes))
-                as u64;
-            schedule.finish_time = scheduler.queue.finish_round(get_account_index(connection.identity), cost);
+            let factor = if schedule.input.is_excess(self.now) { EXCESS_COST_FACTOR } else { 1 };
+            let cost = factor * (round.request_count * REQUEST_COST_BYTES + transferred_bytes);
+            let group_index = schedule.get_group_index(connection.identity, self.now);
+            schedule.finish_time = scheduler.queue.finish_round(group_index, cost as u64);
         }
         match backlog_bytes {
             Some(backlog_bytes) => {
@@ -309,7 +325,9 @@ impl Server {
         while self.has_turn_budget()
             && let Some(id) = self.clients.scheduler.queue.pop_connection()
         {
-            self.run_round(host, id, Position::None);
+            if !self.defer_excess_connection(id) {
+                self.run_round(host, id, Position::None);
+            }
         }
         while self.waiting.has_woken() && self.has_turn_budget() {
             self.resume_woken_request(host);
@@ -321,11 +339,28 @@ impl Server {
         scheduler.is_storage_busy = is_storage_busy;
     }
 
+    /// Queues the connection `id` again if its demand has become excess while it was queued, and returns whether it did. At the start
+    /// of a surge, the others would otherwise wait for a round of each such connection.
+    #[inline]
+    fn defer_excess_connection(&mut self, id: ConnectionId) -> bool {
+        let Some((connection, scheduler)) = self.clients.get_scheduled_connection(id) else { return false };
+        let schedule = &mut connection.schedule;
+        let group_index = schedule.get_group_index(connection.identity, self.now);
+        let is_deferred = group_index > schedule.group_index && schedule.input.is_excess(self.now);
+        if is_deferred {
+            let cost = EXCESS_COST_FACTOR * REQUEST_COST_BYTES;
+            schedule.finish_time = scheduler.queue.finish_round(group_index, cost as u64);
+            schedule.position = Position::None;
+            scheduler.schedule_connection(id, connection, self.now);
+        }
+        is_deferred
+    }
+
     fn run_round(&mut self, host: &mut dyn Host, id: ConnectionId, position: Position) {
         let Some((connection, _)) = self.clients.get_scheduled_connection(id) else { return };
         connection.schedule.position = position;
         self.execute_buffered_input(host, id);
-        self.clients.schedule_connection(id);
+        self.clients.schedule_connection(id, self.now);
     }
 
     /// Gives a round to the throttled connections whose users are below their limits again, within half of the turn's budget.

@@ -7,6 +7,7 @@ use rushkv_types::driver::{ConnectionId, Host};
 
 use crate::Server;
 use crate::frontend::connection::Identity;
+use crate::frontend::input::Caller;
 
 /// This many shed commands count as one request toward the budget of a turn.
 const COMMANDS_PER_CHARGE: u64 = 64;
@@ -58,8 +59,16 @@ impl Server {
         offset
     }
 
+    /// Handles the report of a native client that it has shed `call_count` calls.
+    pub(crate) fn record_client_refusals(&mut self, caller: Caller, call_count: u32) {
+        if let Some((connection, _)) = self.clients.get_scheduled_connection(caller.id) {
+            connection.schedule.input.record_refusal(self.now);
+        }
+        self.record_shed_requests(caller.identity, call_count.into());
+    }
+
     /// Counts requests of `identity` that this server or its native client has shed.
-    pub(crate) fn record_shed_requests(&mut self, identity: Identity, count: u64) {
+    fn record_shed_requests(&mut self, identity: Identity, count: u64) {
         let account = self.clients.scheduler.accounts.get_account(identity);
         account.shed_count += count;
         self.counters.shed_requests += count;

@@ -218,6 +218,8 @@ pub(crate) struct ParkedRequest {
     pub ready_since: Option<Instant>,
     /// The sum of the durations of [`Self::reduce_age`].
     excluded_duration: Duration,
+    /// Whether the request has been executed, in a pipeline that may take any time.
+    pub restarts_successor: bool,
     /// See [`Self::yield_to_lighter_connections`].
     yield_duration: Duration,
     pub is_write: bool,
@@ -247,6 +249,7 @@ impl ParkedRequest {
             output_ready_at: request.header.received_at,
             ready_since: None,
             excluded_duration: Duration::ZERO,
+            restarts_successor: false,
             yield_duration: Duration::ZERO,
             is_write: request.is_write(),
             has_script: request.commands.iter().any(|command| command.get_script_command().is_some()),
@@ -274,6 +277,10 @@ impl ParkedRequest {
             predecessor.header.received_at + predecessor.excluded_duration - self.header.received_at,
         );
         self.ready_since = Some(now);
+        // The pipelines then take turns in the queues of writes, and none reaches the hold timeout while it advances.
+        if predecessor.restarts_successor {
+            (self.held_since, self.progressed_at) = (now, now);
+        }
     }
 
     /// Lets later writes pass this one, the longer the more of its connection's requests already wait. A client that

@@ -679,6 +679,8 @@ impl Server {
             self.refuse_request(host, origin, request.header.partition, reason);
             return self.release_request(&request);
         }
+        let is_unlimited =
+            request.is_write && origin.is_ordered() && connection.check_unlimited_pipeline(limits);
         // The request with the first reservation delays all other output, so only sendable bytes count for it.
         let reply_bytes = match origin.destination {
             Destination::Reserved(index) if !connection.output.is_first_reservation(index) => {
@@ -715,7 +717,10 @@ impl Server {
             request.held_since
         };
         match wait {
-            None => self.release_request(&request),
+            None => {
+                request.restarts_successor = is_unlimited;
+                self.release_request(&request)
+            }
             Some(wait)
                 if !matches!(wait, Wait::Output(_) | Wait::Keys)
                     && (self.now - waiting_since >= get_timeout(&self.settings, wait, &request)
@@ -753,6 +758,7 @@ impl Server {
         let origin = request.header.origin;
         if let Some(connection) = self.clients.modify_connection(origin.connection) {
             connection.parked_count -= 1;
+            connection.is_bulk_load &= connection.parked_count > 0;
             connection.parked_bytes -= request.get_memory_bytes();
         }
         self.waiting.request_count -= 1;

@@ -273,10 +273,10 @@ impl Clients {
     }
 
     /// Queues a connection with a backlog for its next round, unless it cannot execute.
-    pub(crate) fn schedule_connection(&mut self, id: ConnectionId) {
+    pub(crate) fn schedule_connection(&mut self, id: ConnectionId, now: Instant) {
         let Some(connection) = self.connections.get_mut(&id) else { return };
         if connection.has_backlog && connection.can_execute(self.limits) {
-            self.scheduler.schedule_connection(id, connection);
+            self.scheduler.schedule_connection(id, connection, now);
         }
     }
 
@@ -311,7 +311,7 @@ impl Clients {
             if self.flush_connection(host, id, now) {
                 wake_output_waiters(id);
             }
-            self.schedule_connection(id);
+            self.schedule_connection(id, now);
         }
         self.dirty = dirty;
         for _ in 0..MAX_EVICTIONS_PER_TURN {

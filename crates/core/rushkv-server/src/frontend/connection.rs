@@ -2,7 +2,7 @@
 
 use rushkv_resp::RequestParser;
 use rushkv_resp::limits::{MAX_REQUEST_BYTES, MAX_VALUE_BYTES};
-use rushkv_session::{ResendRisk, Session, get_max_request_bytes};
+use rushkv_session::{ResendRisk, Session, get_max_request_bytes, may_repeat_slow_pipeline};
 use rushkv_types::Instant;
 
 use crate::admission::scheduler::ConnectionSchedule;
@@ -108,6 +108,8 @@ pub(crate) struct Connection {
     /// The number and the size of the requests that have been parsed and wait to be executed.
     pub parked_count: usize,
     pub parked_bytes: usize,
+    /// Whether input has waited for the limit of those since there last were none.
+    pub is_bulk_load: bool,
     /// The memory of the replies that wait for a commit.
     pub uncommitted_reply_bytes: usize,
     /// The same for a confirmation.
@@ -172,6 +174,13 @@ impl Connection {
             && reservation_count < limits.waiting_requests
             && self.parked_count < factor * limits.waiting_requests
             && self.parked_bytes < factor * MAX_PARKED_BYTES
+    }
+
+    /// Returns whether the pipeline may take any time while it advances. That of go-redis has one timeout, unless it is a bulk load.
+    pub(crate) fn check_unlimited_pipeline(&mut self, limits: ConnectionLimits) -> bool {
+        self.is_bulk_load |= self.has_backlog
+            && (self.parked_count >= limits.waiting_requests || self.parked_bytes >= MAX_PARKED_BYTES);
+        self.is_bulk_load || !may_repeat_slow_pipeline(&self.session.library_name)
     }
 
     /// Adds received bytes to `input`.

@@ -60,6 +60,10 @@ impl Server {
         if connection.barrier == Barrier::Closing {
             return;
         }
+        // The window of a native client hides its demand, so it counts as excess only while it sheds.
+        if !connection.is_native {
+            connection.schedule.input.record_read(bytes.len(), self.now);
+        }
         connection.schedule.record_read(bytes.len() >= self.settings.full_read_bytes, self.now);
         let (has_input, follows_silence) =
             (!connection.input.is_empty(), self.now - previous_read_at >= self.settings.pipeline_silence);
@@ -98,7 +102,7 @@ impl Server {
                 self.execute_buffered_input(host, id);
             }
         }
-        self.clients.schedule_connection(id);
+        self.clients.schedule_connection(id, self.now);
     }
 
     /// Runs one round on the input that the connection `id` has buffered.
@@ -346,7 +350,7 @@ impl Server {
                 }
             }
             ClientFrame::Unsubscribe => _ = self.clients.subscribers.remove(&caller.id),
-            ClientFrame::Shed(call_count) => self.record_shed_requests(caller.identity, call_count.into()),
+            ClientFrame::Shed(call_count) => self.record_client_refusals(caller, call_count),
             ClientFrame::Ping => {
                 let wall_time = self.replicator.get_wall_time(self.now);
                 let connection = self.clients.modify_connection(caller.id).expect("the caller is connected");

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use rushkv_check::history::Reply;
 use rushkv_sim::driver::{MILLISECOND, Time};
-use rushkv_sim::plan::Plan;
+use rushkv_sim::plan::{FaultKind, Plan};
 use rushkv_types::driver::ConnectionId;
 
 use crate::harness::{Script, run_adjusted_script};
@@ -162,4 +162,78 @@ fn bulk_loads_and_long_pipelines_get_backpressure_and_no_errors() {
             assert!(sender.take_latencies().1 > 200, "the load has caused no backlog");
         }
     }
+}
+
+#[test]
+fn usual_demand_above_an_equal_share_is_served_beside_a_surge_on_many_connections() {
+    run_adjusted_script(use_slow_servers, |script| {
+        let mut senders = [(); 41].map(|()| Sender::new(script));
+        let mut closed_loop = [(); 4].map(|()| Sender::new(script));
+        let capacity = measure_capacity(script, &mut closed_loop, 5);
+        // The first sender needs a quarter of the capacity. Each of the others sends once per 10 ms.
+        let create_load = |factor: f64| {
+            move |index, _: &Sender, time_ms: u64| {
+                let (share, is_due) = match index {
+                    0 => (0.25 * 4.0, time_ms.is_multiple_of(4)),
+                    _ => (factor / 4.0, time_ms % 10 == index as u64 % 10),
+                };
+                u64::from(is_due) * (capacity * share).round() as u64
+            }
+        };
+        run_senders(script, &mut senders, 2_000, 5, create_load(0.0));
+        run_senders(script, &mut senders, 500, 5, create_load(2.75));
+        senders[0].take_latencies();
+        run_senders(script, &mut senders, 2_000, 5, create_load(2.75));
+        let [steady, surge @ ..] =
+            senders.each_mut().map(|sender| (sender.shed_count, sender.take_latencies().1));
+        assert!(steady.0 == 0 && steady.1 < 30, "{steady:?}");
+        assert!(surge.iter().all(|&(shed_count, _)| shed_count > 0), "{surge:?}");
+    });
+}
+
+/// Requires that 6 pipelines of `write_count` values of `value_bytes` succeed, although the load lasts for several reply timeouts.
+fn check_slow_load(
+    adjust_plan: impl Fn(&mut Plan),
+    library_name: &str,
+    write_count: usize,
+    value_bytes: usize,
+) {
+    let script = &mut Script::start_cluster(1, |plan| {
+        (plan.tuning.min_failure_timeout_ms, plan.tuning.max_failure_timeout_ms) = (400, 400);
+        adjust_plan(plan);
+    });
+    let sessions = [(); 6].map(|()| script.open_library_session(script.get_primary(), library_name));
+    script.inject_fault(&script.get_members(), FaultKind::SlowDiskMs(25), 60_000);
+    let (start_time, value) = (script.simulation.world.now, "x".repeat(value_bytes));
+    for session in sessions {
+        let lines: Vec<_> =
+            (0..write_count).map(|index| format!("SET {{t}}:{session}:{index} {value}")).collect();
+        script.send_lines(session, &lines.join("\n"));
+        script.run_for(20);
+    }
+    for session in sessions {
+        (0..write_count).for_each(|_| assert_eq!(script.read_session_text(session), "OK"));
+    }
+    let duration_ms = (script.simulation.world.now - start_time) / MILLISECOND;
+    assert!(duration_ms > 4_000, "the load took only {duration_ms} ms");
+}
+
+#[test]
+fn pipelines_of_long_writes_take_turns() {
+    check_slow_load(|plan| plan.tuning.page_elements = 2, "redis-py", 15, 40_000);
+}
+
+#[test]
+fn pipelines_that_wait_for_write_capacity_take_turns() {
+    let use_little_memory = |plan: &mut Plan| {
+        (plan.tuning.checkpoint_bytes, plan.tuning.cache_bytes) = (64 << 10, 256 << 10);
+        plan.tuning.page_elements = 1_000;
+    };
+    check_slow_load(use_little_memory, "redis-py", 300, 1_000);
+    // The pipeline of an unknown library is a bulk load if it exceeds the limit of parked requests.
+    let park_fewer_requests = |plan: &mut Plan| {
+        use_little_memory(plan);
+        plan.tuning.max_waiting_requests = 200;
+    };
+    check_slow_load(park_fewer_requests, "go-redis", 600, 1_000);
 }
