@@ -75,3 +75,6 @@ These are simulated, one seed each, and include the time of learning: `endurance
 faulty server raises nothing. A real failure of a server with little traffic now takes up to 440 ms on such machines.
 
 Each false failover also doubled the stability period of its server, and 78 servers reached up to 256 s. A fault now lengthens it only within 20 s of its end.
+
+The rule has not run on those 1,000 servers. 300 busy servers with it had 91 failovers and 422 evictions in 30 quiet seconds, and the leader decided nine freezes after 65 to 136 ms (measured). On one machine whose cores were all busy with other
+work, three freezes cost 128 to 343 ms, against 119 to 173 before this round's changes. Round trips of over 12 ms make a busy pair count as sparse, which may be the cause.
