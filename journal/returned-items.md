@@ -48,6 +48,10 @@ a fence learns the items.
 
 A return no longer waits for the outcome of its pop, because the primary checks that itself.
 
+That check compared the epoch of the pop's entry with the epoch of its configuration, which also rises with each change of backups. After such a change, every return of a former primary got 0 and counted as a success.
+No script changed a backup first. A recorded run on real processes lost two items in a stop of all nodes. The record now has the primary's epoch. A return whose record or epoch is gone fails and is logged,
+even if its pop never committed. It still gets 0 if a later pop has recreated a swept record, which looks like a deletion.
+
 ## What remains, and why no store can prevent it
 
 Only the process that holds the connection knows whether it wrote the reply. The cluster has the same state in both cases, so it can neither return the item by itself nor keep it without delivering others twice.

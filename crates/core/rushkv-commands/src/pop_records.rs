@@ -174,7 +174,7 @@ impl Context<'_> {
 
 /// `RKV.RETURN key pop_version command...` runs the push that undoes a blocking pop, unless it has returned, or `key` has been deleted or has
 /// expired since. It then replies with 0. A key that the push creates gets its former deadline. With `pop_version@epoch`, it
-/// also replies with 0 if that pop has not committed.
+/// also replies with 0 if that pop has not committed, and fails if no record shows that. `epoch` is that of the pop's log entry.
 pub(crate) fn execute_return(context: &mut Context<'_>, arguments: &[&[u8]]) -> Result {
     let (key, push) = (arguments[1], resolve_command(&arguments[3..])?);
     let mut numbers =
@@ -189,14 +189,18 @@ pub(crate) fn execute_return(context: &mut Context<'_>, arguments: &[&[u8]]) -> 
     let [partition_record, record] =
         [PARTITION_RECORD_KEY, Key::from_hidden(&name)].map(|key| PopRecord::read_record(context.view, key));
     let (partition_record, record) = (partition_record?, record?);
-    let mut last_pops = record.iter().flat_map(|record| &record.last_pops);
-    if pop_epoch.is_some_and(|epoch| !last_pops.any(|pop| pop[0] == epoch && pop[1] >= pop_version.0)) {
-        context.reply.write_integer(0);
-        return Ok(());
-    }
     let (Some(partition_record), Some(record)) = (partition_record, record) else {
         return fail_with(format!("ERR the key has had no blocking pop in the last {RETENTION_MS} ms"));
     };
+    if let Some(epoch) = pop_epoch
+        && !record.last_pops.iter().any(|pop| pop[0] == epoch && pop[1] >= pop_version.0)
+    {
+        if record.last_pops.get(MAX_EPOCH_COUNT - 1).is_some_and(|oldest_pop| oldest_pop[0] > epoch) {
+            return fail_with(format!("ERR the pop with epoch {epoch} is too old; it may have committed"));
+        }
+        context.reply.write_integer(0);
+        return Ok(());
+    }
     if pop_version < partition_record.min_pop_version.max(record.min_pop_version)
         || context.environment.has_passed(record.key_deadline)?
     {

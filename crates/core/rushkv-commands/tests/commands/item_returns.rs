@@ -81,7 +81,8 @@ fn flush_cancels_the_return_of_a_member() {
 #[test]
 fn return_with_an_epoch_needs_a_committed_pop_of_that_epoch() {
     let mut partition = Partition::default();
-    partition.check_script(&[("RKV.RETURN q 2@7 LPUSH q a", ":0"), ("RPUSH q a b", ":2")]);
+    assert!(partition.run_line("RKV.RETURN q 2@7 LPUSH q a").starts_with("-ERR the key has had no"));
+    partition.check_script(&[("RPUSH q a b", ":2")]);
     for epoch in [7, 9] {
         partition.pop_epoch = Some(rushkv_types::Epoch(epoch));
         partition.run_line("BLPOP q 0");
@@ -93,6 +94,18 @@ fn return_with_an_epoch_needs_a_committed_pop_of_that_epoch() {
         ("RKV.RETURN q 2@7 LPUSH q a", ":0"),
         ("LRANGE q 0 -1", "*1 $1 a"),
     ]);
+}
+
+#[test]
+fn return_with_an_epoch_that_precedes_those_of_a_full_record_fails() {
+    let mut partition = Partition::default();
+    for epoch in 1..=33 {
+        partition.pop_epoch = Some(rushkv_types::Epoch(epoch));
+        partition.run_line("RPUSH q a");
+        partition.run_line("BLPOP q 0");
+    }
+    assert!(partition.run_line("RKV.RETURN q 2@1 LPUSH q a").starts_with("-ERR the pop with epoch 1"));
+    partition.check_script(&[("RKV.RETURN q 4@2 LPUSH q a", ":1")]);
 }
 
 #[test]

@@ -403,7 +403,7 @@ impl Server {
                 options: RequestOptions {
                     blocking_mode,
                     pop_epoch: (blocking_mode != BlockingMode::Disabled)
-                        .then(|| self.replicator.get_map().partitions[partition].epoch),
+                        .then(|| self.replicator.get_map().partitions[partition].primary_epoch),
                     scripts,
                     buffer: original.buffer,
                     full_disk_error: full_disk_error.as_deref(),

@@ -438,6 +438,22 @@ fn element_returns_after_a_restart_of_its_isolated_server() {
 }
 
 #[test]
+fn element_returns_if_the_backups_have_changed_under_its_primary() {
+    let script = &mut Script::start_cluster(1, |_| {});
+    let [primary, backup, _] = script.get_members();
+    script.evict_backup(backup, 1_000);
+    script.wait_until(|script| script.list_members().len() == 3 && script.is_verified_member(backup));
+    script.run_for(2_000);
+    let configuration = script.get_configuration();
+    assert!(configuration.epoch > configuration.primary_epoch);
+    assert_eq!(abandon_pop_at_isolated_primary(script, 20_000), primary);
+    script.run_for(1_000);
+    script.inject_fault(&[primary], FaultKind::Shutdown, 1_000);
+    script.run_for(30_000);
+    assert_eq!(read_queue(script), r#"["a","b"]"#);
+}
+
+#[test]
 fn stopping_server_returns_an_element_before_its_exit() {
     let script = &mut Script::start_cluster(1, |_| {});
     let former_primary = abandon_pop_at_isolated_primary(script, 3_700);
