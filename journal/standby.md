@@ -20,6 +20,7 @@ Leases, membership and recovery do not know about it.
 | A forced generation is the larger of the last plus two and the wall time | The last plus one can equal that of an unseen switchover |
 | A switchover cannot be cancelled. `promote` undoes a seal | A cancellation needs the standby's consent, and is wanted when that does not answer |
 | Lost writes are read from the former side's change feed | A second format and reader |
+| A proxy's pub/sub hub probes partition 0 every second, and is replaced after a switchover | Keeping its subscriptions needs placements and epochs per cluster in the hub. Servers do not close their own subscribers yet |
 | Clients do not follow a promotion | The only cluster that could refer them is gone |
 | A stranded copy waits for the operator | Seeding it again destroys the only consistent state in that region |
 
@@ -28,7 +29,7 @@ Not built: reads at the standby, catching up from the archive, and warming the s
 ## Tests
 
 `standby-swarm` runs two clusters with separate faults, and agents and commands that are stalled and killed. After each commit on the standby, its oracle compares the partition with the source's history.
-One history across all switchovers must be linearizable. After a promotion, no version may repeat. About a quarter of the seeds end before the promotion, because the faults have left a partition that needs `admin recover`.
+One history across all switchovers must be linearizable. After a promotion, no version may repeat. About a third of the seeds end after the check of the history, mostly because the faults have left a partition that needs `admin recover`.
 That recovery, with a standby attached, is not simulated.
 
 On real processes, `tests/standby.rs` checks one history across six switchovers with crashes, TLS and users.

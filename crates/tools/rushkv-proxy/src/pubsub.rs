@@ -21,9 +21,12 @@ use tokio::task::{AbortHandle, spawn_local, yield_now};
 use tokio::time::{Instant, sleep_until};
 
 use super::socket::{CHUNK_BYTES, Output};
+use super::switchover::wait_for_switchover;
 
 /// The time after its last connection for which a hub keeps its links.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
+/// The same for a hub that has replaced one after a switchover. A later hub starts at the configured addresses again.
+const SUCCESSOR_IDLE_TIMEOUT: Duration = Duration::from_secs(600);
 /// The unsent messages of one hub take at most this much memory.
 const MAX_HUB_BYTES: usize = 128 << 20;
 
@@ -54,6 +57,8 @@ struct SharedHub {
     config: ClientConfig,
     /// By connection id.
     signals: RefCell<HashMap<u64, Rc<Signal>>>,
+    /// The servers of the open links.
+    link_addresses: RefCell<BTreeMap<ConnectionId, String>>,
     turn_request: Notify,
 }
 
@@ -61,30 +66,61 @@ struct SharedHub {
 type HubKey = Option<(String, String)>;
 
 /// The hubs of one thread.
-#[derive(Default)]
-pub struct Hubs(RefCell<BTreeMap<HubKey, Weak<SharedHub>>>);
+#[derive(Clone, Default)]
+pub struct Hubs(Rc<RefCell<BTreeMap<HubKey, Weak<SharedHub>>>>);
+
+fn create_hub_key(config: &ClientConfig) -> HubKey {
+    config.settings.credentials.clone().map(|credentials| (credentials.user, credentials.password))
+}
 
 impl Hubs {
     /// Attaches the connection `id` to the hub of the user of `config`, whose name is `user_name`.
     pub fn attach_connection(&self, id: u64, config: &ClientConfig, user_name: String) -> Rc<Attachment> {
-        let mut hubs = self.0.borrow_mut();
-        let key =
-            config.settings.credentials.clone().map(|credentials| (credentials.user, credentials.password));
-        let shared = hubs.get(&key).and_then(Weak::upgrade).unwrap_or_else(|| {
-            let shared = Rc::new(SharedHub {
-                hub: RefCell::new(Hub::new(config.settings.list_known_addresses(), MAX_HUB_BYTES)),
-                config: config.clone(),
-                signals: RefCell::default(),
-                turn_request: Notify::new(),
-            });
-            hubs.retain(|_, hub| hub.strong_count() > 0);
-            hubs.insert(key, Rc::downgrade(&shared));
-            spawn_local(run_hub(shared.clone(), user_name));
-            shared
-        });
+        let known_hub = self.0.borrow().get(&create_hub_key(config)).and_then(Weak::upgrade);
+        let shared = known_hub.unwrap_or_else(|| self.start_hub(config.clone(), user_name, IDLE_TIMEOUT));
         let signal = Rc::<Signal>::default();
         shared.signals.borrow_mut().insert(id, signal.clone());
         Rc::new(Attachment { id, shared, signal })
+    }
+
+    /// Starts the hub to which the later connections of the user of `config` attach.
+    fn start_hub(&self, config: ClientConfig, user_name: String, idle_timeout: Duration) -> Rc<SharedHub> {
+        let shared = Rc::new(SharedHub {
+            hub: RefCell::new(Hub::new(config.settings.list_known_addresses(), MAX_HUB_BYTES)),
+            config,
+            signals: RefCell::default(),
+            link_addresses: RefCell::default(),
+            turn_request: Notify::new(),
+        });
+        let mut hubs = self.0.borrow_mut();
+        hubs.retain(|_, hub| hub.strong_count() > 0);
+        hubs.insert(create_hub_key(&shared.config), Rc::downgrade(&shared));
+        let follower = spawn_local(self.clone().follow_switchover(Rc::downgrade(&shared), user_name.clone()));
+        let turns = run_hub(shared.clone(), user_name, idle_timeout);
+        spawn_local(async move {
+            turns.await;
+            follower.abort();
+        });
+        shared
+    }
+
+    /// Replaces `hub` after a switchover, and closes its connections, whose clients then subscribe again.
+    /// Its revisions and epochs mean nothing in the other cluster.
+    async fn follow_switchover(self, hub: Weak<SharedHub>, user_name: String) {
+        let Some(config) = hub.upgrade().map(|shared| shared.config.clone()) else { return };
+        let find_address = || hub.upgrade()?.link_addresses.borrow().values().next().cloned();
+        let config = wait_for_switchover(config, find_address).await;
+        let Some(shared) = hub.upgrade() else { return };
+        tracing::info!(
+            user_name,
+            "closing the subscribers after a switchover to {:?}",
+            config.settings.addresses
+        );
+        self.start_hub(config, user_name, SUCCESSOR_IDLE_TIMEOUT);
+        for signal in shared.signals.borrow().values() {
+            signal.is_evicted.set(true);
+            signal.waker.take().into_iter().for_each(Waker::wake);
+        }
     }
 }
 
@@ -143,8 +179,8 @@ impl Attachment {
     }
 }
 
-/// Runs the turns of a hub until it has been idle for [`IDLE_TIMEOUT`].
-async fn run_hub(shared: Rc<SharedHub>, user_name: String) {
+/// Runs the turns of a hub until it has been idle for `idle_timeout`.
+async fn run_hub(shared: Rc<SharedHub>, user_name: String, idle_timeout: Duration) {
     let mut transport = LinkTransport { shared: Rc::downgrade(&shared), links: BTreeMap::new() };
     let (mut flag_changes, mut last_used_at) = (EVENT_FLAGS.subscribe(), read_clock());
     let mut event_flags = get_event_flags(&user_name);
@@ -157,7 +193,7 @@ async fn run_hub(shared: Rc<SharedHub>, user_name: String) {
         let now = read_clock();
         if !shared.signals.borrow().is_empty() {
             last_used_at = now;
-        } else if now - last_used_at >= IDLE_TIMEOUT {
+        } else if now - last_used_at >= idle_timeout {
             return;
         }
         let delay = (shared.run_turn(now, event_flags, &mut transport) - now).min(IDLE_TIMEOUT);
@@ -231,6 +267,7 @@ impl Transport for LinkTransport {
             let result = run_link(&shared, connection, &address, request_receiver).await;
             let reason = result
                 .map_or_else(|error| error.to_string(), |()| format!("{address} closed the connection"));
+            remove_link_address(&shared, connection);
             update_hub(&shared, |hub| hub.handle_closed(read_clock(), connection, &reason));
         });
         self.links.insert(connection, LinkTask { request_sender, handle: task.abort_handle() });
@@ -244,6 +281,13 @@ impl Transport for LinkTransport {
 
     fn close_connection(&mut self, connection: ConnectionId) {
         self.links.remove(&connection);
+        remove_link_address(&self.shared, connection);
+    }
+}
+
+fn remove_link_address(shared: &Weak<SharedHub>, connection: ConnectionId) {
+    if let Some(shared) = shared.upgrade() {
+        shared.link_addresses.borrow_mut().remove(&connection);
     }
 }
 
@@ -262,6 +306,9 @@ async fn run_link(
 ) -> io::Result<()> {
     let Some(config) = shared.upgrade().map(|shared| shared.config.clone()) else { return Ok(()) };
     let (mut reader, mut writer) = tokio::io::split(Connection::open(address, &config).await?.into_stream());
+    if let Some(shared) = shared.upgrade() {
+        shared.link_addresses.borrow_mut().insert(connection, address.to_owned());
+    }
     let read_updates = async {
         let mut buffer = vec![0; CHUNK_BYTES / 2];
         while let size @ 1.. = reader.read(&mut buffer).await? {

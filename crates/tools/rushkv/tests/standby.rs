@@ -238,6 +238,31 @@ fn proxy_follows_switchovers_exactly_once_and_a_failback_copies_nothing() {
 }
 
 #[test]
+fn proxy_closes_its_subscribers_after_a_switchover_and_serves_new_ones_from_the_active_side() {
+    let [first, second] = start_pair();
+    let (_proxy, address) = start_proxy(&first);
+    attach_standby(&first, &second, "");
+    let _agent = Process(create_command(&first, &second, "replicate").spawn().unwrap());
+    for (active, standby) in [(&first, &second), (&second, &first), (&first, &second)] {
+        // Each thread of the proxy has its own hub. One that starts after a switchover first links to the standby.
+        let mut subscriber = wait_until(TIMEOUT, || {
+            let mut subscriber = PlainClient::connect(&address);
+            subscriber.stream.write_all(b"SUBSCRIBE news\r\n").unwrap();
+            anyhow::ensure!(subscriber.read_reply().is_some(), "the proxy has closed the subscriber");
+            let receiver_count = PlainClient::connect(&address).execute_command("PUBLISH news hello");
+            anyhow::ensure!(receiver_count == "1", "PUBLISH returned {receiver_count}");
+            Ok(subscriber)
+        })
+        .unwrap();
+        assert_eq!(subscriber.read_reply().unwrap(), "[message news hello]");
+        wait_for_standby(active, standby);
+        run_command(active, standby, "switch").unwrap();
+        subscriber.stream.set_read_timeout(Some(TIMEOUT)).unwrap();
+        assert_eq!(std::io::Read::read(&mut subscriber.stream, &mut [0]).unwrap(), 0);
+    }
+}
+
+#[test]
 fn promotion_reports_the_lost_writes_and_the_former_side_is_seeded_again() {
     let [mut first, second] = start_pair();
     let runtime = tokio::runtime::Runtime::new().unwrap();
