@@ -37,6 +37,7 @@ Each file records one design decision: the problem, the options with their figur
 - [Slow servers lose their roles](slow-servers.md)
 - [Admission by queue delay](admission.md)
 - [A backlog after a fault, and the client's own traffic](backlog-or-surge.md)
+- [Serving the usual demand before a surge](usual-demand.md)
 
 ## Managers and placement
 
