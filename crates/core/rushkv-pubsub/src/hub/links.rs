@@ -76,6 +76,8 @@ pub(super) struct Links {
     /// The address and the input of each connection.
     pub connections: BTreeMap<ConnectionId, (ServerAddress, Input)>,
     links: BTreeMap<ServerAddress, Link>,
+    /// The connections that have no link any more, and must be closed.
+    abandoned_connections: Vec<ConnectionId>,
     /// The number of subscribers of each topic that has any.
     counts: BTreeMap<Scope, BTreeMap<Topic, u32>>,
     seed_addresses: Vec<ServerAddress>,
@@ -182,6 +184,11 @@ impl Links {
         // Revisions and epochs can decrease while all servers are down, if their disks are rolled back.
         if former_link.is_some_and(|link| link.is_established) && !self.has_established_link() {
             self.placement.revision = 0;
+            // Their servers would send only the changes after the former revision.
+            for (connection, (address, _)) in std::mem::take(&mut self.connections) {
+                self.links.insert(address, Link::default());
+                self.abandoned_connections.push(connection);
+            }
             self.epoch_reset_at = self.epoch_reset_at.or(Some(now + EPOCH_RESET_DELAY));
         }
     }
@@ -196,6 +203,7 @@ impl Links {
             return self.deadline;
         }
         self.deadline = Instant::NEVER;
+        self.abandoned_connections.drain(..).for_each(|connection| transport.close_connection(connection));
         if self.epoch_reset_at.take_if(|time| now >= *time).is_some() {
             self.epochs.fill(Epoch::NONE);
         }

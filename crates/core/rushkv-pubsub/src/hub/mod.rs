@@ -186,7 +186,8 @@ impl Hub {
                 self.next_connection = connection;
                 break;
             }
-            let (address, input) = self.links.connections.get_mut(&connection).expect("it was just listed");
+            // The failure of an earlier connection can end this one.
+            let Some((address, input)) = self.links.connections.get_mut(&connection) else { continue };
             let (address, mut input) = (address.clone(), std::mem::take(input));
             match self.process_input(&address, &mut input, &mut budget_bytes) {
                 Ok(()) => _ = self.links.connections.insert(connection, (address, input)),

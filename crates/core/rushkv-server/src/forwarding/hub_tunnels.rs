@@ -1,12 +1,15 @@
 //! The tunnels that carry the links of the server's own pub/sub hub.
 
-use rushkv_types::Instant;
 use rushkv_types::driver::Host;
+use rushkv_types::{Duration, Instant};
 
 use super::sessions::TunnelTransport;
 use super::tunnel::{Principal, TunnelId, TunnelMessage};
 use crate::Server;
 use crate::pubsub::LocalHub;
+
+/// A link that keeps receiving messages is never silent, so only a probe shows that its request has been lost.
+const PROBE_INTERVAL: Duration = Duration::from_millis(100);
 
 impl Server {
     /// Processes a `message` from the server end of the tunnel `id`, or returns it unless that is the hub's.
@@ -45,7 +48,11 @@ impl Server {
 
     /// Calls [`rushkv_pubsub::Hub::advance_hub`].
     pub(crate) fn advance_hub_tunnels(&mut self, host: &mut dyn Host, local_hub: &mut LocalHub) -> Instant {
-        let LocalHub { hub, tunnels, .. } = local_hub;
+        let LocalHub { hub, tunnels, next_probe_at, .. } = local_hub;
+        if self.now >= *next_probe_at {
+            *next_probe_at = self.now + PROBE_INTERVAL;
+            tunnels.values_mut().for_each(|tunnel| tunnel.probe_tail(host));
+        }
         let mut transport = TunnelTransport {
             host,
             map: self.replicator.get_map(),

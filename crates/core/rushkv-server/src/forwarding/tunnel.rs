@@ -131,6 +131,13 @@ impl Tunnel {
         }
     }
 
+    /// States the length of the stream again if some bytes are unacknowledged, so that the other end notices a lost last frame.
+    pub(super) fn probe_tail(&mut self, host: &mut dyn Host) {
+        if self.acknowledged_bytes < self.sent_bytes {
+            self.send_data(host, &[]);
+        }
+    }
+
     pub(crate) fn close_tunnel(&self, host: &mut dyn Host) {
         self.send_message(host, TunnelMessage::Close);
     }

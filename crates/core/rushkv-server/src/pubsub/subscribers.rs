@@ -28,6 +28,7 @@ pub(crate) struct LocalHub {
     pub hub: Hub,
     /// The links of `hub`.
     pub tunnels: BTreeMap<ConnectionId, Tunnel>,
+    pub next_probe_at: Instant,
     /// The connections that have further output in the hub, and those among them whose sockets are full.
     unfinished: VecDeque<ConnectionId>,
     blocked: BTreeSet<ConnectionId>,
@@ -78,6 +79,7 @@ pub(crate) fn run_hub_command(
         Box::new(LocalHub {
             hub: Hub::new([own_address], server.settings.client_buffer_bytes / 2),
             tunnels: BTreeMap::new(),
+            next_probe_at: server.now,
             unfinished: VecDeque::new(),
             blocked: BTreeSet::new(),
             last_used_at: server.now,

@@ -1,6 +1,6 @@
 //! Pub/sub. Its oracle checks every push.
 
-use rushkv_sim::driver::MILLISECOND;
+use rushkv_sim::driver::{LinkEffect, MILLISECOND};
 
 use crate::harness::{CRASH, POWER_LOSS, run_adjusted_script, run_script};
 
@@ -31,4 +31,20 @@ fn messages_of_scripts_and_transactions_are_relayed_in_order() {
             script.simulation.finish_pubsub().unwrap();
         },
     );
+}
+
+#[test]
+fn lost_registration_is_repeated_although_its_link_keeps_delivering() {
+    run_script(|script| {
+        let [primary, backup, _] = script.get_members();
+        let (publisher, subscriber) = (script.open_session(primary), script.open_session(backup));
+        assert_eq!(script.execute_in_session(subscriber, "SUBSCRIBE busy"), r#"["subscribe","busy",1]"#);
+        script.impair_link(&[backup], &[primary], LinkEffect::Drop, 3);
+        script.send_lines(subscriber, "SUBSCRIBE late");
+        for _ in 0..10 {
+            script.run_for(100);
+            script.execute_in_session(publisher, "PUBLISH busy m");
+        }
+        assert_eq!(script.execute_in_session(publisher, "PUBLISH late m"), "1");
+    });
 }
