@@ -108,6 +108,7 @@ Each file records one design decision: the problem, the options with their figur
 - [The health in `CLUSTER` replies](cluster-status.md)
 - [Showing backups to Redis clients](stock-backup-reads.md)
 - [Streams](streams.md)
+- [Pub/sub](pub-sub.md)
 - [Deadlines of hash fields](field-expiry.md)
 - [Scripts that declare no key](keyless-scripts.md)
 - [Counts and ranks of large sorted sets](range-counts.md)

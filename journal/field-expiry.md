@@ -23,3 +23,10 @@ keeps that progress and fails. A hash whose fields have all expired is deleted w
 
 The header has the earliest deadline, so the sweep sees which hashes have expired fields. Its job reads their index from the engine, and the event loop logs the deletion if the header still has the stored version.
 That needs no cached element. A step deletes about 1,000 fields, and the next one for that hash follows its checkpoint. A partition is swept only if it counts an expiring key, so such hashes now count as one.
+
+## The model
+
+The history checker gives each field a deadline interval, and tries every choice of the fields that may have expired. Its hash has three fields, which bounds that at eight.
+It is not run against Valkey, whose `HLEN` counts an expired field until that is reclaimed.
+
+It found a wrong answer in 18 runs of its first few hundred: a key scan returned a hash after the deadline of its last field. The scan dropped the value of each header to save memory, and with it the deadlines.
