@@ -73,3 +73,8 @@ The read p99 of 340 ms with 300 servers was the start of the load: it falls to a
 
 A restart with 16,384 partitions gave each server 122 kB with 300 servers, and 182 kB with 1,000 (simulated). The id and the boot id of a restarted store are 17 random bytes, so with 3,000 servers those alone exceed
 50 kB. No encoding meets the target while every server holds the whole map. That map also takes about 8 MB per server, so the simulator needs over 25 GB for 3,000.
+
+## Sweeps after a failover
+
+The first run of `fleet-3000` had an outage of 109 ms against its limit of 80. The first failover of the lost server started a sweep, and the others waited 75 ms for the next one, from which clients learn their routes.
+Four sweeps may now follow at 10 ms, and the mean rate stays bounded as before.

@@ -26,6 +26,9 @@ const SUBSCRIPTION_TIMEOUT: Duration = Duration::from_secs(1);
 const MIN_SWEEP_INTERVAL: Duration = Duration::from_millis(2);
 const SWEEP_INTERVAL_PER_SUBSCRIBER: Duration = Duration::from_micros(25);
 const MAX_SWEEP_INTERVAL: Duration = Duration::from_millis(200);
+/// The failovers of one fault commit separately, so this many prompt sweeps of a large cluster may follow at a shorter interval.
+const EARLY_SWEEP_COUNT: u32 = 4;
+const EARLY_SWEEP_INTERVAL: Duration = Duration::from_millis(10);
 /// The least interval once the direct bytes are used up. Each sweep wakes every server.
 const BURST_SWEEP_INTERVAL: Duration = Duration::from_millis(25);
 const MAX_FRAMES_PER_TURN: usize = 64;
@@ -123,6 +126,8 @@ pub struct Publisher {
     needs_prompt_sweep: bool,
     /// The revision and the time at the start of the latest sweep.
     last_sweep: (u64, Instant),
+    /// The time of the next prompt sweep, if none had been early.
+    regular_sweep_at: Instant,
     /// The bytes that remain of [`DIRECT_BYTES_PER_PERIOD`], and the end of the period.
     direct_budget: (usize, Instant),
     /// When the frames sent so far will have left the link.
@@ -144,6 +149,7 @@ impl Publisher {
             sweep_queue: VecDeque::new(),
             needs_prompt_sweep: false,
             last_sweep: (state.map.revision, Instant::ZERO),
+            regular_sweep_at: Instant::ZERO,
             direct_budget: (0, Instant::ZERO),
             link_idle_at: Instant::ZERO,
         }
@@ -243,8 +249,7 @@ impl Publisher {
             } else if let Some(group) = self.sweep_queue.pop_front() {
                 self.update_group(host, state, own_address, group, now)
             } else if now >= self.get_sweep_time(state) {
-                (self.needs_prompt_sweep, self.last_sweep) = (false, (state.map.revision, now));
-                self.sweep_queue = self.list_groups(state);
+                self.start_sweep(state, now);
                 0
             } else {
                 self.cached_frames.clear();
@@ -258,13 +263,26 @@ impl Publisher {
         now + TURN_PAUSE
     }
 
+    fn start_sweep(&mut self, state: &ClusterState, now: Instant) {
+        if std::mem::take(&mut self.needs_prompt_sweep) {
+            self.regular_sweep_at = self.regular_sweep_at.max(now) + self.get_regular_interval();
+        }
+        (self.last_sweep, self.sweep_queue) = ((state.map.revision, now), self.list_groups(state));
+    }
+
+    fn get_regular_interval(&self) -> Duration {
+        SWEEP_INTERVAL_PER_SUBSCRIBER * self.subscribers.len() as u32
+    }
+
     fn get_sweep_time(&self, state: &ClusterState) -> Instant {
         let (revision, time) = self.last_sweep;
         match self.needs_prompt_sweep {
             true => {
                 let is_burst = self.direct_budget.0 == 0 && self.has_relays(state);
                 let min_interval = if is_burst { BURST_SWEEP_INTERVAL } else { MIN_SWEEP_INTERVAL };
-                time + min_interval.max(SWEEP_INTERVAL_PER_SUBSCRIBER * self.subscribers.len() as u32)
+                let interval = self.get_regular_interval();
+                let rate_delay = (self.regular_sweep_at - time).saturating_sub(interval * EARLY_SWEEP_COUNT);
+                time + min_interval.max(interval.min(EARLY_SWEEP_INTERVAL)).max(rate_delay)
             }
             false if revision < state.map.revision => time + MAX_SWEEP_INTERVAL,
             false => Instant::NEVER,
@@ -406,6 +424,21 @@ impl Publisher {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn first_sweeps_of_a_fault_are_early_and_later_ones_keep_the_rate() {
+        let (state, mut now) = (ClusterState::default(), Instant::ZERO + Duration::from_secs(1));
+        let mut publisher = Publisher::new(&ManagerSettings::default(), &state);
+        (0..3_000).for_each(|store| publisher.record_revision(StoreId(store), "server", 0, now));
+        let intervals_ms = [(); 7].map(|()| {
+            publisher.needs_prompt_sweep = true;
+            publisher.start_sweep(&state, now);
+            publisher.needs_prompt_sweep = true;
+            let previous = std::mem::replace(&mut now, publisher.get_sweep_time(&state));
+            (now - previous).as_millis()
+        });
+        assert_eq!(intervals_ms, [10, 10, 10, 10, 35, 75, 75]);
+    }
 
     #[test]
     fn store_that_waits_in_the_queue_has_lost_no_delta() {
