@@ -149,9 +149,48 @@ trips of 0.07 ms, one disk and one page cache. It cannot answer these:
 | Do the promises hold at 850,000 ops/s, where the hottest partition has five times that load, and is latency within 1.25 times that of 60 servers? | 300 servers on their own machines, only after the 60 have passed |
 | Do 1,000 servers serve within 10 s of a restart of all? | 1,000 servers, ten per machine |
 
+### 300 processes on one machine
+
+Fifteen network namespaces held 20 servers each, beside compilers and simulators that took most of the 32 cores. At 2,000 ops/s the managers had turns of 0.3 to 2.7 s. They elected 378 leaders in
+11 minutes, each of which assumed that every store still ran and so refused the restarted ones. The cluster served almost nothing after the rolling restart. A leader also relieved about 75 "outliers" in one pass when all servers were starved.
+Outliers are now [relative to their peers](slow-servers.md). Followers wait up to six times longer while leaders keep changing: in a test that stalls each leader for 400 ms, 100 stalls took under 25 terms instead of 102.
+The rounds of candidates stay fixed, because the quarantine of a restarted manager depends on them. The starved run was not repeated, so that these changes cure it is not shown.
+
+### 60 servers
+
+| Build | Read p50 / p99 | Write | Bare round trip | Packets/s per server | False failovers, evictions in 30 s |
+|---|---|---|---|---|---|
+| 56b9e709, 66 servers after the plan | 5.8 / 41 | 9.7 / 72 | 1.9 / 14 | 11,600 | 25, 90 |
+| e0d4fe61, with paced frames, on other machines | 8.3 / 95 | 14 / 108 | 2.4 / 13 | 7,270 | 18, 98 |
+
+Pacing saves 37% of the packets, but the medians rose by 2.5 and 4.3 ms, and the machines' CPU use stayed at 1.7 cores. The second p99 follows a slow machine (floor 77 ms); its median load machine had 33 and 61 ms, against 28 and 66.
+Whether pacing gains anything on machines with spare CPU is therefore open. Compare both on the same machines.
+
+The first build ran the whole plan: no violation, and medians of 158, 173 and 170 ms for a freeze, a power loss and a slow disk; 218 ms for a zone; 5.4 s for the power loss of all. Clients shed 1,655 requests when two members of the
+large partition were killed, which led to [shedding only in a surge](admission.md). It had 139 reliefs of outliers and 3,631 role swaps, and 223 copies for six new servers where 111 suffice.
+The hosts counted 48 to 81% of 3 cores, so the large run had 3 cores too.
+
+### 300 servers
+
+[docs/results/fleet.md](../docs/results/fleet.md) has the figures. The run took 19 minutes of 1,464 cores, of which 6 were the start of the machines.
+
+- The old floor had one round trip for a read, which suited leases. Against it the read p99 is 3.9 times as high. The echo service now waits for two backups. The floor is a closed loop per server, so it omits some of each stall.
+- The first choice for comparing with the floor was the median load machine. Its floor samples ten servers and its load 300, so it misses the slow machines that every client meets. Both ratios are reported.
+- After the power loss of all, most requests resumed about 2 s after the last start. A few per client still took 5 s for another 8 s.
+- The manager leader changed three times: at its kill, at the split and at the power loss.
+- 1,000 servers left one superseded replica after their restart: an uncommitted entry of a member that had missed the recovery. It blocks that server's removal until an operator discards it.
+
+| Open | Candidate |
+|---|---|
+| One server's fault costs 350 ms, but so do the stalls of 300 machines without a fault (384 ms) | Report the outage of the victim's partitions alone. Then shorten the path from the decision to the client |
+| 91 false failovers and 422 evictions per 30 s, and the swaps that follow | Dense pairs do not learn from the stalls of other peers, as sparse ones do |
+| A rolling restart has outages of 3.6 s and triples the p99 | Not diagnosed. Its restarts overlap, five per second |
+| The load machines send 1.7 packets per request | Pace the client like the peers |
+| The write median is twice the floor's | Pacing, and the further round trip of a TTL |
+
 ## The third fleet run
 
-All runs used machines with 2 cores, one server each and 2,833 ops/s per server. [docs/results/fleet.md](../docs/results/fleet.md) has the figures of the second rehearsal and of the two large runs.
+All runs used machines with 2 cores, one server each and 2,833 ops/s per server. `docs/results/fleet.md` of commit 56b9e709 has the figures of the second rehearsal and of the two large runs.
 The large runs and the simulated ones are of commit 4691321; the others are of builds from the hour before it.
 
 ### 30 servers, with the final timeout rules
