@@ -47,4 +47,22 @@ At saturation, a miss takes the read threads 34 µs instead of 51. The tail at a
 | 32 | 174,000 to 207,000, with three times the compaction per operation, so the cause is uncertain |
 | 2 | 240,000 to 269,000 |
 
-With 8, an operation takes 18 µs of the loops, 6 of the read threads and 2.5 of compaction. The target allows 18 in total. The case of 16 GB per server has not run.
+With 8, an operation takes 18 µs of the loops, 6 of the read threads and 2.5 of compaction. The target allows 18 in total. [table-reader.md](table-reader.md#immediate-loads) has later figures.
+
+## 17 GB per server
+
+One run of `peak-25x.json` on an idle EPYC machine: three servers with `--memory 4GiB` and `direct-io`, 60 partitions, 12 cores and one shared virtual disk. The cluster was restarted after its preload.
+`benchmarks/cold_reads.py` has the same setup. The rate of 28,333 ops/s ran for 7 minutes, not the 30 of the target.
+
+| ops/s per server | Duration | p99 of reads / writes, ms | Misses | Device reads per second, and their mean time | Compaction debt at the end, per server |
+|---|---|---|---|---|---|
+| 10,000 | 20 s | 113 / 137; 2,696 requests failed | 45% | 21,000; 0.33 ms | 2.6 GB |
+| 28,333 | 70 s | 9.9 / 15 | 27% | 28,000; 0.32 ms | 2.7 GB |
+| 28,333 | 120 s | 6.3 / 11 | 19% | 20,000; 0.20 ms | 0.2 GB |
+| 28,333 | 120 s | 1.3 / 2.7 | 15% | 16,000; 0.10 ms | 0.7 GB |
+| 28,333 | 120 s | 3.4 / 4.8 | 15% | 16,000; 0.11 ms | 0.7 GB |
+| 104,000 of 200,000 | 15 s | Overload | 16% | 58,000; 3.7 ms | 0.7 GB |
+
+The target of 5 ms holds only in the last four minutes. Before, the tail follows the device's latency, which three servers with cold caches and the preload's compactions share.
+At saturation the disk is the limit: the servers used five of their 12 cores. The read threads then took 49 µs per miss, against the target of 40.
+The failures in the first 20 s were not diagnosed. One guess is that each table is opened by a blocking load, and each partition of a filter is read on first use.

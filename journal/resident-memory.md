@@ -54,3 +54,26 @@ Far from the threshold freed pages are kept for 30 s, so a large budget pays for
 `benchmarks/idle_server.py` measured 36 to 38 MB and 1.6 to 1.75% of a core, which is beacons to 11 peers. Aligning the
 beacons of all servers to the wall clock, so that they arrive together, gave 1.13% in one run. It was not kept: it still
 misses 1%, and makes every echo as old as it can be.
+
+## Large requests, repairs and long names
+
+An allocator that recorded the stack of each large block showed the heap at the peaks of `tests/known_issues/test_memory.py`, with `--memory 256MiB`.
+
+| Cause | Change |
+|---|---|
+| A checkpoint decoded each change into 56 bytes, and sorted 32 more: 97 MiB for a `RESTORE` of 600,000 members | Changes stay encoded, and ascending elements are not sorted |
+| With a name of 17 kB, a table's index is as large as its data. Each load had RocksDB read one, and four compactions held dozens | The table reader stores shared prefixes once, and opens one large index at a time. A compaction waits if the estimated buffers of all exceed a budget |
+| A write of 30 MB doubled its buffer of mutations, and copied it into the payload | The buffer is sized once, and becomes the payload |
+| The monitor lowered the cache's limit by an eighth of the excess per 10 ms, from 36 MiB below the budget | The limit also falls by twice the current excess, from 67 MiB below |
+
+Peaks in MiB on idle cores. The first column is from earlier runs on another machine, and the first three changes were measured only together.
+
+| Test | Before | The first three changes | With the monitor |
+|---|---|---|---|
+| A long name | 341 | 219, 217 | 155, 144, 203, 128 |
+| Repairs after the loss of two servers | 490 | 263, 263 | 215, 217, 216, 216 |
+| 24 concurrent `RESTORE`s | 350 | 254, 280 | **245, 307, 288, 294** |
+| Writes of 30 MB | 471 | 296, 351 | **326, 316, 270, 308** |
+
+No single rule bounds the last two. Feedback comes too late for an allocation of 30 MB, and such a write is at once in the input, the payload, the log, the cache and the previous checkpoint.
+A checkpoint amid its fragments also stores all of them in one catalog record, which RocksDB handles as one block. A reservation that lasts until the checkpoint, on every member, would bound it, and was not built.

@@ -58,4 +58,4 @@ The profile showed three costs besides the load. Each miss in a pipeline took it
 the ids of a stream hardly differ, and now compares 24. And 44 elements of read-ahead were merged and evicted for each page of 20, so a forward page of 16 or more now loads only itself.
 
 With those and the cheaper table reader, measured only together on idle cores, a random page costs 32, 32 and 43 µs against 6.6 to 9.4 for 1,000 entries. That is 4.5 times, and still misses the target.
-That build had no limit on the immediate loads of a turn. A load from the page cache alone costs about as much as a cached page, so twice the cost would leave nothing for the cache's bookkeeping.
+That build had no limit on the immediate loads of a turn. With the limit, one run on another machine gave 43 to 50 µs against 10 to 16. A load from the page cache alone costs about as much as a cached page, so twice the cost would leave nothing for the cache's bookkeeping.

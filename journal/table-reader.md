@@ -106,9 +106,10 @@ A miss parked its request, and ran it again in a later turn. In a RESP pipeline 
 |---|---|---|---|
 | Parked, and on threads above 8 per turn | 724,000, 738,000, 560,000 | 7.5 + 2.7, 7.3 + 3.0, 9.4 + 4.2 | 2.2 / 4.2, 4.2 / 7.2, 2.8 / 5.3 |
 | Always immediate | 544,000, 607,000, 409,000 | 11.2, 10.0, 14.9 | 1.9 / 3.4, 2.6 / 4.6, 3.6 / 6.7 |
+| Immediate unless busy (chosen), on another machine and with other changes | 709,000, 620,000, 688,000 | 7.8 + 2.8, 8.8 + 3.5, 7.7 + 3.3 | 2.4 / 4.7, 3.5 / 6.0, 2.3 / 4.1 |
 
 The guess that parking was a large part of a miss was wrong: the total is the same, and six saturated loops then left three cores to compaction. So loads are immediate only up to the
-same 8 per turn, and not for 16 turns after a busier one. That mix has not been measured on idle cores.
+same 8 per turn, and not for 16 turns after a busier one. That gains nothing measurable here, and is kept for pipelines. At 500,000 ops/s its p99 was 145 / 144, 31 / 34 and 9.2 / 12.
 
 At 300,000 ops/s, compaction took 4 to 7 µs per operation, and the loops were always busy. The write p99 is at 5 ms there, so the target of 500,000 under 5 ms is missed.
 The profile at saturation is flat: no function but `memmove` has over 3.5%.

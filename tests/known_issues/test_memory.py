@@ -90,7 +90,6 @@ class MemoryTest(unittest.TestCase):
         self.assert_memory_limit(cluster.servers)
         self.assertFalse(errors, f"RESTORE failed with {errors}")
 
-    @known_issue("exceeds --memory")
     def test_repairs_after_the_loss_of_two_servers_stay_within_the_limit(self) -> None:
         cluster, value = self.start_cluster(4, 32), os.urandom(1_000_000)
         with ThreadPoolExecutor(4) as executor:
