@@ -85,6 +85,8 @@ Each file records one design decision: the problem, the options with their figur
 - [The cost of the fixes from 7235ef7 to 5cd07a2](cost-of-the-later-fixes.md)
 - [Running on separate machines](fleet.md)
 - [Executing a read on arrival](held-reads.md)
+- [The hot path of cached operations](cached-hot-path.md)
+- [The round trip of a write with a TTL](ttl-round-trip.md)
 - [I/O threads](io-threads.md)
 - [Loads from the device](device-reads.md)
 

@@ -36,18 +36,7 @@ had fetched all 27 cache lines of its replica. One probe in flight gained nothin
 At 2,833 ops/s per server, 73% of a loop's time is in the kernel, and about half of that in wake-ups. A read needs six packets, which hardly any other read shares at that rate.
 Halving its cost needs a delay of the probes, which every sequential client would pay. That was not built.
 
-## The round trip of a write with a TTL stays
-
-It shows a stop of both clocks of the primary before a deadline is computed. These replacements were considered, and none was built:
-
-| Design | Why it weakens the guarantees of `docs/reference/clocks.md` |
-|---|---|
-| The backups refuse an entry whose time is behind | A backup that shared the stop accepts it, and one member can take over and commit it. The primary cannot drop it from its own log either |
-| The primary appends a correction before it replies | If it fails in between, its successor commits the short TTL, and a retry is acknowledged |
-| The successor restarts the TTLs of its uncommitted tail | That tail includes acknowledged writes, whose keys would outlive their deadline by the length of each failover |
-| The native client sends its estimate of the time | It may share the stop, and stock clients gain nothing |
-
-A correction by the receipt times of all members may work. It needs those times to survive a restart, and a way to find the deadlines in a payload.
+The round trip of a write with a TTL [stays](ttl-round-trip.md).
 
 ## What went wrong
 

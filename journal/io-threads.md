@@ -52,4 +52,4 @@ These runs predate X25519, whose own gain is not measured.
 
 ## Not done
 
-Frames between servers are still written by the event loop, as are replies above 64 KiB. A few pipelined connections never reach the threshold, so they gain nothing.
+Frames between servers are still written by the event loop, as are replies above 64 KiB. Connections with input in every turn [stay on the loop](cached-hot-path.md).

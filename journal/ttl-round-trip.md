@@ -1,0 +1,35 @@
+# The round trip of a write with a TTL
+
+**Problem.** A write that starts a TTL first waits for one round trip to the backups, which shows a stop of both clocks of the primary. Such writes are 45% of those
+in `peak.json`, and they set its write p99. The goal was to remove that round trip and keep the guarantees of `docs/reference/clocks.md`.
+
+## It cannot be removed
+
+Suppose that a write is acknowledged after one round trip. Each backup then stores it before it hears any clock but the primary's. One surviving backup may take over, and
+must commit whatever may have been acknowledged. Consider backup B in two runs, with a stop of length S:
+
+| Run | Events | Required deadline |
+|---|---|---|
+| 1 | The write is sent and acknowledged at T. Both clocks of B stop. The other members fail | T + TTL. A later one shows the key too long |
+| 2 | Both clocks of the primary and of B stop at T. The write is sent at T + S and reaches B. The other members fail | T + S + TTL, unless B drops the write. An earlier one expires the key early |
+
+B has the same log and the same clock readings in both, so no rule at B satisfies both. With the round trip, the other backup reveals the stop of run 2 before the entry exists.
+This is an argument, not a checked model. It covers every variant that was considered:
+
+| Design | Where it fails |
+|---|---|
+| Send the probe with the entry, and acknowledge after both answers | B commits the unacknowledged write of run 2, and a retry is then acknowledged |
+| The backups refuse an entry whose time is behind | B shares the stop, and accepts it |
+| The primary logs the entry only after the answers | It protects the primary's log, not that of B |
+| The primary appends a correction before it replies | It fails first |
+| The successor restarts the TTLs of its uncommitted tail | That prolongs the key of run 1 by the outage |
+| A correction by the receipt times of all members | B has only its own |
+| The native client sends its time | It may share the stop |
+| Reuse a confirmation of earlier reads | The stop can follow it. Reads and writes that arrive together already share one probe |
+
+The backups could exchange their clocks before they sync. That saves half a round trip for two more packets, and was not built.
+
+## What was built
+
+The wait is cheaper. Each such write used to create a queue for its partition, and every answer of a backup visited its replica. Now the writes of all partitions with the same
+backups share a queue. That queue only schedules the next attempt, which checks the round trip for its own partition as before. Its gain is in [the hot path](cached-hot-path.md).
