@@ -12,6 +12,8 @@ use crate::{ClockStop, Notification, Replicator};
 
 /// The longest wait of a request for the clock of the manager.
 const MANAGER_CLOCK_TIMEOUT: Duration = Duration::from_millis(100);
+/// A sample of this age is 5 ms wider on each side.
+const MAX_DOUBT_SAMPLE_AGE: Duration = Duration::from_millis(45);
 
 impl Replicator {
     /// Returns whether the backups of a served partition and a working manager have answered a frame from after `time`, and
@@ -56,6 +58,22 @@ impl Replicator {
         if clock.wall.get_doubt() != Doubt::None {
             // An idle pair exchanges no frames, but each further clock may end the doubt.
             self.context.watch_linked_peers();
+            self.refresh_clock_samples();
+        }
+    }
+
+    /// Probes the peers whose samples are about to widen a doubt. The interval of other probes follows the failure timeout.
+    fn refresh_clock_samples(&mut self) {
+        let Context { peers, clock, .. } = &mut self.context;
+        for position in 0..peers.linked.len() {
+            let index = peers.linked[position];
+            let monitor = &peers[index].monitor;
+            if peers[index].is_current
+                && monitor.window.pending_since.is_none()
+                && clock.now - monitor.get_receipt_time() >= MAX_DOUBT_SAMPLE_AGE
+            {
+                peers.queue_probe(index, clock);
+            }
         }
     }
 
