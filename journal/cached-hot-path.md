@@ -55,3 +55,8 @@ the balancer swapped 776 roles in that run, and 5 in the other.
 
 At 2,833 ops/s per server, a loop still takes about 190 µs per operation, two thirds of them in the kernel. None of the changes or build settings moved that by more than 5%. A read needs six packets, each of which
 wakes a sleeping core, and at that rate it shares them with almost no other read. Only [a delay](frame-pacing.md) merges them, and on a fast network that would be most of the latency.
+
+## Client paths
+
+[The largest gap](../docs/results/performance.md#client-paths) is the proxy with large replies, at about a third of the native rate. Its two threads are saturated, and copy each reply three to five times
+in user space, which is 18 to 29% of their profile. Vectored writes of uncopied replies would save one copy. They were written, but neither tested nor timed, and are not in the product.
