@@ -72,6 +72,16 @@ class MemoryTest(unittest.TestCase):
             self.execute_command("MSET", *[part for index in range(4) for part in (f"{{t}}{index}", value)])
         self.assert_memory_limit(cluster.servers)
 
+    @known_issue("exceeds --memory")
+    def test_transaction_with_a_large_reply_and_large_writes_stays_within_the_limit(self) -> None:
+        cluster = self.start_cluster(3, 1)
+        self.execute_command("SETRANGE", "{a}", 8_000_000, "x")
+        writes = [("SETRANGE", f"{{a}}{index}", 8_000_000, "x") for index in range(6)]
+        with contextlib.closing(Connection(self.proxy_address)) as connection:
+            connection.execute_pipeline([("MULTI",), *[("GET", "{a}")] * 8, *writes, ("EXEC",)])
+        wait_until(lambda: cluster.try_admin("verify").returncode == 0, "a checkpoint on each server")
+        self.assert_memory_limit(cluster.servers)
+
     @known_issue("exceeds --memory|UNCERTAIN|TIMEDOUT|TRYAGAIN")
     def test_concurrent_restores_stay_within_the_limit(self) -> None:
         cluster = self.start_cluster(3, 32)

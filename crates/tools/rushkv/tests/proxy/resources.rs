@@ -160,36 +160,6 @@ fn concurrent_commands_with_many_keys_wait_for_their_turn() {
 }
 
 #[test]
-#[should_panic(expected = "a server has exceeded --memory")]
-fn known_issue_transaction_with_a_large_reply_and_large_writes_fits_the_memory() {
-    let extra_arguments = vec!["--memory=256MiB".into()];
-    let settings = crate::common::ClusterSettings {
-        server_count: 3,
-        partition_count: 1,
-        extra_arguments,
-        ..Default::default()
-    };
-    let cluster = TestCluster::start_without_failover(settings);
-    let proxy = Proxy::start(&cluster, &[]);
-    let mut client = proxy.connect();
-    client.execute_command("SETRANGE {a} 8000000 x");
-    let mut commands = vec!["MULTI".to_owned()];
-    commands.extend((0..8).map(|_| "GET {a}".to_owned()));
-    commands.extend((0..6).map(|index| format!("SETRANGE {{a}}{index} 8000000 x")));
-    commands.push("EXEC".to_owned());
-    client.execute_pipeline(&commands);
-    let servers = cluster.list_nodes(crate::common::Role::Server);
-    let peak_bytes = servers
-        .iter()
-        .map(|name| crate::support::read_peak_memory(cluster.get_node(name).pid))
-        .max()
-        .unwrap();
-    // The expected panic would keep the cluster's data in tmpfs.
-    drop(cluster);
-    assert!(peak_bytes <= 256 << 20, "a server has exceeded --memory with {peak_bytes} bytes");
-}
-
-#[test]
 fn large_budget_holds_more_requests_than_a_default_native_client() {
     let silent_server = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
     let address = silent_server.local_addr().unwrap().to_string();
