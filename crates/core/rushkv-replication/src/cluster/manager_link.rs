@@ -96,9 +96,10 @@ impl ManagerLink {
 
     /// Returns whether a proposal has waited for this answer.
     pub fn record_answer(&mut self, leader: Address, round_trip: Duration, now: RunTime) -> bool {
+        let is_same_leader = self.leader.as_ref() == Some(&leader);
         (self.leader, self.answered_at) = (Some(leader), now);
-        // After a stall, the first answer is that to the oldest heartbeat.
-        if self.window.get_pending_duration(now) >= round_trip + MIN_LOSS_DURATION {
+        // After a stall, the first answer is that to the oldest heartbeat. An election loses heartbeats on a working link.
+        if is_same_leader && self.window.get_pending_duration(now) >= round_trip + MIN_LOSS_DURATION {
             self.lost_at = Some(now);
         }
         self.window.record_sample(round_trip, now);

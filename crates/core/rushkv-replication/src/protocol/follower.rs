@@ -192,8 +192,8 @@ impl Follower {
             && peer.health == Health::Unreachable
             && (context.copies.chunk_times.get(&peer.member.store))
                 .is_some_and(|&time| now - time <= timeouts.takeover_delay);
-        // Only the last verified member can admit the restarted ones. It then hands over.
-        let is_last_member = !peer.is_current && iter_other_backups(state, context).next().is_none();
+        // Only a verified member can admit the restarted ones, so a stopping one does if no other is fit. It then hands over.
+        let is_last_member = !peer.is_current && !has_fit_other_backup(state, context);
         let is_eligible = health.failure.is_none()
             && (!health.is_stopping || is_last_member)
             && !is_receiving_chunks
@@ -263,6 +263,13 @@ fn iter_other_backups<'a>(
 ) -> impl Iterator<Item = Member> + 'a {
     let backups = state.get_configuration(context).backups.iter().copied();
     backups.filter(|&backup| backup != context.member && context.map.is_current(backup))
+}
+
+/// Returns whether another current backup of the partition of `state` has not reported that it is unfit.
+fn has_fit_other_backup(state: &ReplicaState, context: &Context) -> bool {
+    iter_other_backups(state, context).any(|backup| {
+        context.peers.find_peer(backup).is_none_or(|peer| !context.peers[peer].monitor.report.is_unfit)
+    })
 }
 
 /// Proposes this backup as the primary. The former primary stays a member if `keeps_all_members` is true.

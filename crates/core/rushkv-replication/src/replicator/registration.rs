@@ -15,7 +15,7 @@ use rushkv_types::control::{
 use rushkv_types::driver::{FrameLane, Host};
 use rushkv_types::frame::{FrameError, FrameKind, encode_frame};
 use rushkv_types::server_details::ServerDetails;
-use rushkv_types::starvation::{CpuUsage, Exclusion};
+use rushkv_types::starvation::{CpuDeficit, CpuUsage, Exclusion, WaitTolerance};
 use rushkv_types::survey::LOST_HISTORY_INCREMENT;
 use rushkv_types::{Address, ClusterId, Epoch, MapDelta, PartitionId, StoreId, StoreState, Version};
 
@@ -129,7 +129,11 @@ impl Replicator {
         };
         link_check_id.inspect(|&id| self.start_link_check(id));
         self.context.health.is_excluded = matches!(extensions.get(), Ok(Some(Exclusion)));
-        self.context.health.starvation.tolerance = extensions.get().ok().flatten().unwrap_or_default();
+        // A server whose peers tolerate a pause as long as the largest deficit must not lose its roles for shorter ones.
+        self.context.health.starvation.tolerance = match self.context.settings.timeouts.min_failure_timeout {
+            timeout if timeout > CpuDeficit::MAX.0 => WaitTolerance(u8::MAX),
+            _ => extensions.get().ok().flatten().unwrap_or_default(),
+        };
         self.context.manager.learn_addresses(group.addresses, &self.context.settings);
         self.context.manager.needs_broadcast = group.needs_broadcast;
         for store in suspects {
