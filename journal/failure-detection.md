@@ -73,6 +73,7 @@ Methods of `Primary` in different files still call each other, which needs no im
 | The same | Only the sparse heartbeats show the loss | A server says that it keeps losing them. A peer whose own heartbeats arrive replaces it as the primary, and does not admit it | At most 1.8 s, and no readmission in 140 |
 
 The first version of that report counted every failure of the manager link. By our estimate, two stalls of the leader of 250 ms would then have failed over a quarter of the partitions. Requiring four failures readmitted
-9 of 100 lossy servers. Only a *loss* now counts: an answer whose round trip is much shorter than the wait before it. With two losses required, 100 seeds took at most 3.7 s, and one was readmitted, so one loss suffices.
+9 of 100 lossy servers. Only a *loss* now counts: an answer whose round trip is much shorter than the wait before it. With two losses required, 100 seeds took at most 3.7 s, and one was readmitted.
+With one loss, 40 seeds of the script passed, but only because the first election counted as a loss. It no longer does, and the readmission stays a known issue.
 
 The rule for stalls stays, because TCP turns loss into stalls, and because it covers a network that pauses. Counting rejected entries as stalls was not built: 2% loss everywhere would make every primary slow.
