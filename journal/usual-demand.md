@@ -64,3 +64,4 @@ Each cell has the goodput, and the admitted p99 in ms of the steady, the surging
 - **Clients that send only writes, or bound their pipelines.** They have the bytes of a bulk load, which must get no errors. A window of 4,096 requests can fill before its growth is proven, and the backlog is then in the library.
 - **A storage bottleneck** fills each connection's parked requests before its input grows. We suspect that in the run with 9 s.
 - **The longest turn** of the small `overload` scenario is now 16 to 36 ms against a limit of 42 (simulated, three seeds). No change was aimed at it, and which one removed the 46 ms is unknown.
+- **The simulator's check for busy loops can report progress.** With a budget of one request per turn, a server answered 10,000 buffered requests without new input (seed 4006820 at 72c552ee). A turn that writes a reply should not count.
