@@ -65,3 +65,8 @@ Only the process that holds the connection knows whether it wrote the reply. The
   This argument is the weakest: where only upgraded servers have led the partition, a new message could prove that, but no new message may be sent before the finalization.
 
 The client of such a pop has closed its connection or got `UNCERTAIN`, so it cannot tell these cases from a reply that was lost in the network.
+
+## A cost for the swarm
+
+The grace period of 30 s exceeds most runs of the swarm, so its seeds now rarely sweep a hidden record. The planted bug `expired_retry_is_applied` showed that: about 18,000 seeds
+missed it, where 500 had sufficed. It now also hides an expired record, and is caught after 90. To cover the sweep again, make the period a setting that the swarm draws.
