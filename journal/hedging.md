@@ -97,3 +97,14 @@ finds none, 0 of 10 had, against 4 of 10 without it, alternating. Two of the for
 
 That is not the only cause. On the idle machine at 850,000 ops/s, with that rule, 1 of 3 default runs had 780 failovers and 1,183 evictions, and 0 of 3 without hedging, spreading and
 sharing. Its p99 was normal and it had 435 retries, so they probably fell in the warm-up. No log was kept.
+
+## The rules at a79fa6c6
+
+| Mechanism | Rule |
+|---|---|
+| Sharing | Identical reads of up to 512 bytes, submitted within 5 ms, share a request until its first byte is sent. Scripts, transactions and random commands do not |
+| Hedging | A server that holds a read and sends nothing for the *delay* is silent. Its reads also go to the first backup, and new ones only there. A late read at a server that answers others is hedged after four delays |
+| The delay | About three times the 98th percentile of reads, and at least 4 ms. It grows for 5 s when most hedges lose |
+| The budget | One hedge per 20 reads, saved for 2 s: all reads of one server in six for 0.6 s. Hedging stops while a quarter of the reads are late, and avoids overloaded servers |
+| Hot keys | A slot with 0.8% of the client's reads sends up to three quarters of them to its backups, as long as they answer faster than the primary. A backup that declines one as overloaded gets none for 16 times that read's wait, doubling with each further decline, between 4 ms and 4 s |
+| Zone | Reads go to a member in the client's zone. That saves bytes between zones, but a backup's confirmation still crosses them |

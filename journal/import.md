@@ -136,3 +136,24 @@ it proves nothing once a key expires during the import.
 
 Earlier single runs loaded collections of a million members at 180,000 members/s, and replayed about 300,000 changes/s over TLS with a lag
 below 1 s. Memory peaked at 465 MiB.
+
+## Release 0.2.0
+
+Measured with release 0.2.0 on a shared AMD EPYC machine that also ran the cluster: six servers with `--memory 2GiB`, and 2,048 partitions.
+
+| Data, half with a TTL | Result |
+|---|---|
+| A file of a million hashes of 5 fields, on 12 cores | Imported and verified at 233,000 keys/s (median of six runs; the worst had 194,000) |
+| A live source of 2 million strings of 100 bytes, with the machine overloaded | Loads at 240,000-740,000 keys/s. The cut-over takes 10-21 s (three runs) |
+
+## The rules at a79fa6c6
+
+| On the source | In the import |
+|---|---|
+| A supported command on one slot; `DEL` and `MSET` on any keys | Is replayed. Transactions and scripts arrive as their commands, and are not atomic in the cluster |
+| Any other write, such as `PFADD`, `MOVE` or a `RENAME` across slots | Its keys are copied whole with `DUMP`, for at most a quarter of the time. That is slow for large collections |
+| A write to a key that expires within 5 s of the replay, or earlier | The key is copied. The cluster's clocks must be at most 5 s ahead of the importing machine's |
+| `FLUSHALL`, `FLUSHDB` | Deletes that primary's keys |
+| A broken connection, `BUSY` or `OOM` | Retries for 30 s, and resumes if `repl-backlog-size` covers the gap. A silent connection counts as broken after 60 s |
+| A restart, a failover, resharding, `SWAPDB` | Fails. So does an outage of 120 s in the cluster |
+| A replica is promoted, and the old primary does not know | Fails at the end of the cut-over, which asks every replica that it has seen. So does one that is not synchronized, or unreachable at the address that the source lists, unless `--ignore-unreachable-replicas` is set |

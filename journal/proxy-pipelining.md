@@ -150,3 +150,66 @@ and in two of them the proxy got under 0.7 cores, so they are probably the machi
 **A wrong trail.** On clusters with `--min-eviction-timeout 120`, which kept the primaries in place on the busy machine, `GET` on 1,000 keys took 1,000 to 1,300 ms
 before these changes and about 400 ms after, in stalls of up to 40 ms during which the proxy slept. With default settings the stalls were gone. Their length is that of a
 lease, but the cause was not established.
+
+## Release 0.2.0
+
+Measured on a build of release 0.2.0, with read leases and without shared reads, with six servers and one proxy thread, unpinned, on a **busy** 32-vCPU AMD EPYC virtual machine. For the
+pipelines its load average was 22 to 29, and the data was in `/dev/shm`. Each range covers three runs, except that `SET` on 200,000 keys has two.
+
+```sh
+benchmarks/proxy_throughput.py rates pipelines outages
+```
+
+A pipeline through the proxy uses one connection. The direct one uses a connection to each server at once, with the commands sorted in
+advance. Every reply is checked. The target is at most 1.5 times the direct time.
+
+| Pipeline | Direct, ms | Proxy, ms | Ratio |
+|---|---|---|---|
+| `SET` and `EXPIRE`, 2,000 keys | 9-12 | 9-14 | 0.7-1.4 |
+| `SET` and `EXPIRE`, 100,000 keys | 152-230 | 222-292 | 1.1-1.5 |
+| `SET`, 200,000 keys | 253-289 | 374-408 | 1.4-1.5 |
+| 200,000 `GET` on 1,000 keys | 29-47 | 66-109 | 2.1-2.6, **missed** |
+| 65 MB of `SET` on one key | 1,833-2,137 | 646-954 | 0.4-0.5 |
+| 500,000 `GET` on one key | 323-389 | 216-240 | 0.6-0.7 |
+| 100,000 pairs of `INCR` and `GET` on one key | 195-220 | 103-129 | 0.5-0.6 |
+| 50,000 transactions on one key | 186-247 | 109-131 | 0.5-0.7 |
+| 100,000 `ZADD` on one key | 480-795 | 409-504 | 0.6-0.9 |
+| 500 `SET` of 100 kB on one key | 144-270 | 140-252 | 0.9-1.1 |
+| 1,000 `GET` of 100 kB on one key | 39-76 | 84-116 | 1.3-2.1, **missed** |
+
+One connection is served by one thread, which cannot match six servers on short reads across many keys. Several connections spread over
+the threads. A large reply crosses two sockets instead of one.
+
+| Target | Result |
+|---|---|
+| 200,000 ops/s of `workloads/peak.json` per thread, p99 under 5 ms | **Partly met**: the rate is reached, but the p99 of writes was 3.9, 4.1, 6.6 and 39 ms in four runs of 3 s on 24 connections, against 2.8-7.6 ms directly (load average 19-27, data on disk). Replies are in order, so a request waits for the slowest earlier one of its connection |
+| A frozen primary delays requests at most 10 ms longer than with the native client | Met at a load average of 28-60: 1-3 ms longer in six freezes, and 52-102 ms in total. At a load average of 77 it was 43-138 ms longer |
+
+## The memory limits at a79fa6c6
+
+Each of the `--threads` (2) has a budget of `--thread-memory` (256 MiB, at least 192 MiB) for the requests and replies of its connections. A call
+reserves memory for its replies before it is sent. The limits of one connection depend on how much of the budget is in use:
+
+| Limit, at which the connection gets backpressure | Other connections use under a quarter | Under half in use | Half or more |
+|---|---|---|---|
+| Unanswered commands | 65,536 | 8,192 | 32 |
+| Their size, and that of their replies | 8 MiB | 8 MiB | 16 KiB |
+| Unsent replies | 64 MiB | 1 MiB | 16 KiB |
+| Unexecuted input of a client that is not reading | 32 MiB | 32 MiB | 4 KiB |
+
+The oldest command of a connection may exceed the limit for replies. From half of the budget on, a request of over 4 KiB waits for
+memory, and so does a reply of that size that would fill three quarters. After 2 s without relief, the connections with the most unsent
+replies or unexecuted input are closed, until such bytes take under a quarter. At the full budget the largest connection is closed at
+once. An idle connection holds no buffers, and takes about 7 kB.
+
+| Other limits | Value |
+|---|---|
+| Connections | `--max-connections`, 10,000. It is lowered to leave 4,096 open files or an eighth of their limit, but at most half, for connections to servers. A further client gets `ERR max number of clients reached` |
+| Request, or transaction | 32 MiB. An `EVALSHA` counts with its source, unless it repeats the previous script of its slot |
+| Calls of `DBSIZE`, `FLUSHALL` and commands with 4,096 keys or more | 16,384 per thread. Further commands wait, and fail with `TIMEDOUT` once none has succeeded for 15 s |
+| Reply | 64 MiB. That of `KEYS`, or of an `EXEC` after `WATCH`, counts toward the budget only once it is complete |
+| Before authentication | Requests and unsent replies of 4 KiB; 30 s. A TLS handshake has 8 KiB and 10 s |
+
+Requests behind a blocked command get backpressure at 32 MiB, or at 64 KiB once an eighth of the budget is in use. That can hide the end of the input, so when the keys
+are ready, the proxy first reads its socket's buffer and up to 32 MiB more. This can delay the pop by 0.3 s. Beyond 512 KiB, the connections of a thread do so
+one at a time, within half of the budget. A pop that still lacks memory after 15 s fails with `TIMEDOUT`.
