@@ -89,3 +89,23 @@ Commands cannot express a flush of one partition or the removal of a list item f
 A point first went with its store's removal, and the release of a damaged store ignored points, so both could delete the only copy of a lost write. A point now stays until its store is a member again,
 a forced recovery adds points too, and a store with one is not released. Letting the quarantine compare its log would need no operator, but needs the catalog, which may be the damaged part.
 The price is an operator's step when a server has missed a recovery and then finds a damaged table.
+
+## The causes and the export at a79fa6c6
+
+| Cause | What is kept |
+|---|---|
+| A forced recovery used another log | Every other replica. A removed server returns with `admin drain --cancel`. |
+| The only full copy was lost | The writes of each log replica |
+| A recovery from two old disks lacked writes that the third member knew to be committed, or a committed entry differs from the primary's | That replica |
+| The server has a history that the managers lack | All its replicas |
+| A member's digest differs from two equal ones | That replica |
+| A recovery lacked uncommitted writes of the third member, as after a power loss | Those writes, as `unconfirmed` and without a warning. Discard them, unless you have restored disks |
+
+The commands of a log have whole strings, the changed members of collections, and deletions. `details.jsonl` in the same directory has the rest, as one JSON object per line:
+
+| `op` | Meaning |
+|---|---|
+| `update`, `delete`, `flush` | Every write of a log in order, as events |
+| `lost_versions` | The log lacks the writes from `first_version` to `last_version` |
+| `lost_blocks` | Keys may be absent, outdated, or deleted ones |
+| `wrong_length`, `untyped_member` | A collection has `length` of its `expected_length` members; a member of a collection whose header is lost |

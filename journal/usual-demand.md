@@ -65,3 +65,25 @@ Each cell has the goodput, and the admitted p99 in ms of the steady, the surging
 - **A storage bottleneck** fills each connection's parked requests before its input grows. We suspect that in the run with 9 s.
 - **The longest turn** of the small `overload` scenario is now 16 to 36 ms against a limit of 42 (simulated, three seeds). No change was aimed at it, and which one removed the 46 ms is unknown.
 - **The simulator's check for busy loops can report progress.** With a budget of one request per turn, a server answered 10,000 buffered requests without new input (seed 4006820 at 72c552ee). A turn that writes a reply should not count.
+
+## The method and the rules at a79fa6c6
+
+`benchmarks/surge.py surge` runs three servers on three cores and a proxy on one, with the mix of `workloads/peak.json`. A steady client offers 0.3 times the capacity of a closed loop, a second adds 2.7 times for 5 s,
+and a light one sends 1,000 requests per second. **Other processes shared these cores**: the capacity varied fourfold between runs, and the p99 without a surge was up to 20 ms. The table has the range of two or three runs of the last two builds.
+
+No request of the light client was refused, and no server lost a role. One second after the surge, the longest request took 21 to 613 ms.
+
+With `benchmarks/surge.py limit`, a user at ten times its limit changed the read p99 of another from 9-15 to 8-11 ms with native clients (three runs each). With direct connections it went from 13-17 to 18-20 ms (two runs),
+against a target of +20%. The proxy is unmeasured.
+
+Shedding starts once a backlog has grown as follows, and ends after 0.5 s without a refusal.
+
+| Arrivals, relative to the served requests | For | Condition |
+|---|---|---|
+| 130% (native: 110%) | 120 ms | The connection exceeds its usual rate, and the server has got no new primary in the last second |
+| 103% | 2 s | None, except for native clients. A slow server can hand over its primaries meanwhile |
+
+A native client also needs a **surge of its own demand**: 128 unfinished calls for the server, and 130% of its average rate for that server's partitions in the last 8 s. A new client has no average for 3 s.
+Any other backlog, such as that of a failover onto a busy server, is shed only once its calls have waited for two thirds of `call_timeout`.
+
+RESP does not distinguish independent requests from a pipeline. So a connection is not shed if it sends only writes, if 2 MiB have arrived within 50 ms, or if no other connection has a growing backlog.
