@@ -57,3 +57,16 @@ limit does not count pending deletions.
 
 Measured on one server, 10,000 connections that had each sent one `SET` added
 4.2 MB of resident memory, not counting the kernel's socket buffers.
+
+## The limits of a connection at a79fa6c6
+
+| Limit | When it is reached |
+|---|---|
+| 1 MiB of a connection's unsent replies, or 4,096 or 8 MiB of its unanswered requests | It executes no further request. Replies that a stalled partition has not committed do not count on a native connection, which gets `TRYAGAIN` for partitions that are stalled or run a long script instead, from 4 MiB on for calls of 256 KiB or more (behind scripts, for at most 5 s in a row), and from 14 MiB on for others |
+| 16 KiB of unexecuted input, or up to 32 MiB if the client is not reading, behind a blocking command, or after 200 ms without progress | The server stops reading, so a longer pipeline blocks until its client reads. It could not see a close then, so a blocked pop gets `TRYAGAIN` instead of an element |
+| 32 MiB for the keys of one blocking command, each with 320 bytes of index | The command is refused if it has to wait |
+| All buffers: 1/16 of `--memory`, at least 128 MiB | The largest connection is closed. From half of that, requests and replies of 256 KiB wait for memory, and close it after 2 s |
+| Before authentication: a TLS handshake of 8 KiB, requests of 4 KiB, and 30 s from the connect or `RESET` | The request is refused, or the connection closed |
+| All unauthenticated connections: one per 16 KiB of the limit of all buffers, and 1/16 of that limit while a quarter is in use | The oldest is closed |
+
+Connections with a backlog get fair shares. One that sends reads may buffer 16 MiB meanwhile. An idle connection holds no buffers.

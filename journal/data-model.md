@@ -89,3 +89,25 @@ machine: `cargo test --release -p rushkv-commands measure -- --ignored --nocaptu
 | `ZREVRANGE 0 19` | 581 | 825 |
 | `ZREVRANGE 0 19 WITHSCORES` | 974 | 1,211 |
 | `ZREMRANGEBYRANK`, 1 member | 395 | 402 |
+
+## The cost of commands in release 0.2.0
+
+The table gives the primary's CPU time per pipelined command in µs, beside Valkey 9.1.0 with two replicas and `appendfsync always`: medians of
+three runs of release 0.2.0 on a shared AMD EPYC machine, where they vary by up to a factor of two. `benchmarks/lists_and_scripts.py` measures the first six.
+Since 0.3.0 counts Lua's library loops toward the instruction limit, long scripts take 1.5 to 5 times as long.
+
+| Case | RushKV | Valkey |
+|---|---|---|
+| `RPUSH` and `LPOP`, a million items | 7.1 | 4.5 |
+| `LINDEX`, middle of a million | 2.0 | 7.2 |
+| `LREM` without a match, a million items | 43,000 | 19,000 |
+| Script that takes or releases a lock | 27 | 11 |
+| Script with 100 writes | 440 | 370 |
+| Script with JSON of 10 objects | 65 | 16 |
+| `COPY` of a list of 100 | 75 | 22 |
+| `RESTORE` of a hash of 8 fields; of 100 | 10; 74 | 8; 37 |
+| `RESTORE` of a hash of 100,000 fields; of a sorted set | 70,000; 109,000 | 36,000; 32,000 |
+| `RANDOMKEY` in a partition with few keys | 92 | 1.4 |
+
+`RANDOMKEY` is a key scan, and decodes its partition's log since the last checkpoint. It answered in 0.45 ms among a million keys in 2,048
+partitions, but in 12 to 32 ms just after 200,000 writes to one partition.

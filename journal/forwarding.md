@@ -96,3 +96,46 @@ Blocking commands could be forwarded, but are not, because the return of their i
 | A challenge per write, with a hold of its slot | Chosen. It uses no clock, and costs one round trip per 32 writes |
 
 The forwarder's own hold of uncertain slots, with its exception for a stopping server, was then unnecessary and is deleted.
+
+## The rules at a79fa6c6
+
+After `MOVED`, some libraries repeat a whole pipeline, and others let new requests pass the redirected ones. So a server that is not the primary *forwards* a request, exactly once and with the
+caller's permissions, unless a redirect is harmless. Libraries reload their slot map only after `MOVED`, so the first matching row applies:
+
+| Request | Action |
+|---|---|
+| Its slot has already got `MOVED` on this connection | `MOVED` |
+| It follows a write without `RKV.ONCE`, with no request for another slot in between | Forwarded |
+| Its connection has never had two requests in flight | `MOVED` |
+| It is among the connection's first 128 (8 after SIGTERM) since the server last lost a partition, or a forwarded write of its slot has overlapped another request | Forwarded |
+| Any other | `MOVED` |
+
+A client that writes only one slot thus keeps the extra hop until it reloads its map, with at most 32 writes per two round trips. The event `server_request_forwarded` counts these requests.
+
+The primary keeps direct requests behind forwarded ones. For 10 s after a planned change or a forwarded write, a connection's first request for an affected slot waits until
+the forwarding servers have finished what they had received. That takes one round trip and at most 1 s. A server that is silent for 250 ms is skipped.
+
+These requests are not forwarded:
+
+- Blocking commands, watches, late writes, and writes whose client has ended its input.
+- All requests before an upgrade is finalized, while the server hears no manager, and after forwarding to the partition has failed.
+- From 250 ms after SIGTERM (125 ms for redis-rs and unknown libraries), all but the rest of a pipeline.
+
+They get `MOVED`, or `TIMEDOUT` if their pipeline has an applied write of their slot. Likewise, the rest of a pipeline gets `TRYAGAIN` behind a request that its library repeats.
+RESP does not mark the end of a pipeline. It continues while input is pending, and then depending on the name that the library sends:
+
+| Library | Its pipeline ends |
+|---|---|
+| redis-rs | At a request for another slot. Otherwise the server holds the requests until the client has been silent for 250 ms. If it keeps sending, they get `TIMEDOUT` for about 350 ms, or up to 5 s if they are long |
+| redis-py, valkey-py | When it repeats a refused request alone, sends a transaction, or 5 s after the redirect |
+| ioredis, node-redis, GLIDE, Jedis, Lettuce | As soon as no input is pending |
+| Any other, or no name | Behind a write, as for redis-rs. Behind a retryable error, only at that silence or after 5 s |
+
+A request that precedes a logged write of its connection and partition is redirected only together with that write, and gets `TIMEDOUT` if the write gets `UNCERTAIN`.
+A request behind which such a write still waits gets `TIMEDOUT` instead of `TRYAGAIN`.
+
+On SIGTERM or SIGINT, the proxy starts no further request, and neither does a server from 0.5 s after its handover. Each closes a connection after its last reply,
+and exits once the clients' kernels have all replies and popped items are returned or saved, after 30 s, or at a second signal.
+
+A close would make a library repeat a whole pipeline. So after a write, the rest of its pipeline gets `TIMEDOUT` or a redirect, and the connection stays open while a request is incomplete,
+and for 500 ms after a read of 512 bytes or more. Other requests get no reply, and are not applied.

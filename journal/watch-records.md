@@ -87,3 +87,28 @@ They were later checked too, because `WATCH`, some reads and an `EXEC` without w
 
 Separate marks for a session's read and write transactions were rejected: through the proxy, a pipeline with both would be refused at its read for ten minutes, since the write behind it never runs.
 The costs: read transactions are no longer hedged or spread, and a first transaction without keys needs every partition. With 2,048 partitions it took 8-20 ms (measured, twelve runs, direct and through the proxy).
+
+## The rules at a79fa6c6
+
+A library that follows a redirect would continue a transaction without its watches. So an `EXEC` after `WATCH` replies with null instead of `MOVED` or `TRYAGAIN`.
+Between the two, a former primary answers the reads of the watched partition as a backup. The first command of that partition that it cannot answer gets
+`TIMEDOUT`. In both cases, start again with `WATCH`.
+
+A library also follows a slot map that it reloads. So a planned change of primary waits up to 100 ms for the open transactions, and holds new `WATCH` commands for up to 250 ms. A server
+that was the primary of nothing holds them for 100 ms, until the other servers list it.
+
+Many libraries still send a transaction without its watch, after a reconnect or a change of primary. So the primary logs each `WATCH` before it replies, which costs one commit. A transaction gets
+`UNCERTAIN`, or null if it has watches, when another connection of the same user has lost a watch in that slot and **a watched key has changed**. That happens once per connection, so retry on the same one.
+
+| The other watch | Counts for connections that were opened |
+|---|---|
+| Its connection has ended without `EXEC`, `DISCARD`, `UNWATCH`, `RESET` or `QUIT` | From 2 s before the `WATCH` to 60 s after that end |
+| It was open at a change of primary or a restart | Up to 60 s after the new primary began to serve |
+| It is open, and stays so for another 500 ms | Up to 60 s after the `WATCH`, but not before it |
+
+For a forwarded transaction, any earlier connection counts too. A lost watch counts for 10 minutes; outages and wall clocks do not shorten that. A watch of more than about 30 keys, or 2 KiB, always counts as changed. One user's open and lost watches may take 16 MiB per server,
+which is about 37,000 short keys. Beyond that, its `WATCH` gets `ERR`.
+
+A connection's first transaction without keys and watches is checked in every partition, which takes as long as `RKV.DBSIZE`.
+
+The servers cannot recognize a transaction that arrives later or as another user, or that a library repeats because the reply to `EXEC` was lost in the network. `RKV.IFVERSION` and scripts have no such limits.
