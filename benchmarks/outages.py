@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Injects faults into a cluster under load, and prints the worst figures of each scenario's trials.
 
-docs/results/outages.md defines the scenarios and the figures.
+benchmarks/README.md defines the scenarios and the figures.
 """
 
 import argparse

@@ -564,3 +564,15 @@ The busy machine took up to 0.8 s per seed, so no bug got the 3,000 seeds that w
 | 1c4f3e1, large writes counted by version | As strict, by reading, and stricter for the first small write |
 | 174406a, counters without `admin status` | The same counters and limits, by reading. No scenario now sends `admin status` to an overloaded server |
 | The lease of a suspended machine is judged at its resumption | As strict, by reading. The machine takes no turn before then, and another check judges every read that it answers |
+
+## Summary of the runs on release 0.2.0
+
+These four runs of 270 s cover every episode of release 0.2.0 but the upgrades. They ran side by side on 20 shared cores at a load average of about 115, with five servers each
+and data in memory-backed files. They are those of "Audit of reads at backups".
+
+| Episodes | Faults | Attempts | Reads at backups | Longest outage | Violations |
+|---|---|---|---|---|---|
+| Overlapping faults, old disks, stale backups | 187 | 243,339 | 30,713 | 2.6 s | 0 |
+| Clocks, splits, managers, two lost members | 123 | 258,403 | 36,159 | 3.2 s | 0 |
+| Copies and role swaps under extra load | 174 | 399,127 | 31,754 | **11.9 s** | **2** long writes exceeded 10 s, and completed |
+| Stops of both clocks, without a lease | 185 | 234,392 | 33,913 | 3.1 s | 0 |

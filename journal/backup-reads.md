@@ -107,3 +107,37 @@ Not built: leaving a connection's input unparsed until its confirmation, which w
 
 Each of the 15 is caught within 80 seeds. A primary that confirms without a lease first needed 512, because its backup must be replaced together with it; a sequence now does that.
 The swarm has no flush, so that rule has only a script and a unit test. A keyless read never reaches a backup's cache.
+
+## The rules at a79fa6c6
+
+### Confirmation
+
+A backup holds no lease. Each read waits for a confirmation that was requested after it arrived. One request covers the reads of a
+whole turn of the event loop.
+
+| Confirmed by | Rule | Asked | Cost |
+|---|---|---|---|
+| The primary | It is reconciled, its backups have confirmed it since the request, and it names its last committed entry. The backup answers once it has committed that entry | Always | Two round trips, or one if the primary holds a lease |
+| The manager | A linearizable read gives the revision of the last change to the backup's partitions. The backup has that map, is a full member in it, and answers only untouched keys | For a hedge or during a fence, at once. Otherwise when the primary is late by 2 ms plus three round trips, or plus their recurring maximum | Two round trips, and no disk write |
+
+An entry above the backup's commit point *touches* its keys, and every key that expires by its time. A flush or a fragment of a long write
+touches all keys, and so do more than 1,024 entries and mutations. A primary announces each commit in its next frame, which is at most 16 ms later,
+and at once to a backup that answers reads.
+
+A primary whose backup is late with its confirmation asks the manager too. It therefore answers reads while one or both backups are frozen.
+Only a read that finds a key newly expired has to commit that, and gets `TRYAGAIN` if it cannot within 10 s.
+
+### What a backup leaves to the primary
+
+| Case | `READONLY` connection | Native client |
+|---|---|---|
+| The primary is silent, and the key is touched | Waits for the primary or its successor | A spread read waits too. A hedge is declined: `TouchedKey` |
+| The server is a learner, a log replica or no member | `MOVED` | Declined: `NotBackup` |
+| A script, a stock client's transaction (it may have lost a watch), a long request, or a key whose expiry has not been logged | Forwarded to the primary | Declined: `NeedsPrimary` |
+| A hedge finds no cache, and the primary is not silent | | Declined: `NeedsPrimary` |
+| No confirmation arrives | `TRYAGAIN` after 4 s | Declined after 250 ms: `Overloaded` |
+| The backup is saturated | Answered | A hedge is declined: `Overloaded` |
+| A write, a watch or a blocking pop | As at any other server | Redirected |
+
+`SCAN`, `KEYS`, `DBSIZE` and `RANDOMKEY` read only at primaries. A read stays behind a write of its connection and slot: it waits for a forwarded one, and is redirected together with a redirected one.
+A backup tells the time like a primary, from the clocks of its own peers.

@@ -105,3 +105,29 @@ A connection with a backlog yields to lighter ones, so a small write no longer w
 
 Writes of 7 MB timed out beside a bulk load on a large cluster. Capacity is now renewed only in the tick that wakes the held writes, and a new write
 does not pass a woken one. That failure was not reproduced, so it is unknown whether this cures it. The clients of one proxy still share a backlog.
+
+## The rules at a79fa6c6
+
+The keys are divided into about 32 *shards*, and more once these would exceed a third of the largest compaction (2 GiB from 3 GiB of
+memory on). Keys of kilobytes make fewer shards, because each table keeps two keys in memory. A checkpoint adds one sorted *run* to each shard, and a compaction merges runs of one shard.
+
+| A shard is compacted | What is merged |
+|---|---|
+| With more than 8 runs, or 9 during a bulk load | The newest runs |
+| While deleted and overwritten data exceed an eighth of all tables, and 8 checkpoints | All runs, in the shard with the highest share of it |
+| If two thirds of it are garbage, or its tables extend into other shards, as after a split or an upgrade | All runs |
+
+The *debt* is a third of the runs beyond 10, in the shard that has the most.
+
+| What | Rule |
+|---|---|
+| Checkpoints | Are written at up to 256 MiB/s ÷ (1 + debt)², and at least 1 MiB/s |
+| Client writes | May use three checkpoints of memory, whose free part is released as the current checkpoint proceeds. When little is free, a member lets each primary write five times that amount per second |
+| Held writes | Continue every 16 ms, oldest first. A connection with a backlog yields to lighter ones, by 3 s at 512 KiB |
+| Compaction while writes are held, or with 20 runs | Has no rate limit, and up to 4 compactions run at nice 5 |
+| A compaction of long keys or large values | Starts beside another such one only if their estimated buffers fit in twice the block cache |
+| Any other compaction | At most two large ones run at once. All share 8 MiB/s, plus 2 MiB/s per run beyond 9, plus 4 + 2 × debt times the rate of checkpoints. Excess garbage multiplies that by up to 16 |
+
+Checkpoints and compactions that hold no writes, and copies, digests and scans, run in the scheduling class `SCHED_IDLE`, so that
+they never keep an event loop from a core. If one gets no CPU time for 50 ms, all return to the normal class for 500 ms.
+This needs `CAP_SYS_NICE` or an `RLIMIT_NICE` of 20, which the systemd unit sets (Docker: `--ulimit nice=20`). A plain start without root has neither, and they then only have nice values.

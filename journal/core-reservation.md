@@ -49,7 +49,7 @@ Neither was timed alone. A profile at a rate that the servers sustain does not s
 
 ## The final runs
 
-`peak.json` at 850,000 ops/s held 5 ms in only six of ten runs; [the manual](../docs/results/performance.md#cached-data) lists them. Three runs of e7d3e26 between them had
+`peak.json` at 850,000 ops/s held 5 ms in only six of ten runs; [the earlier results](earlier-performance.md#020-cached-data) list them. Three runs of e7d3e26 between them had
 1.1 / 3.3, 1.1 / 3.6 and 1.2 / 4.1, with no option. On this machine the release is therefore at least as good, although it had 5.7 to 6.4 ms on the one of
 `earlier-performance.md`. The cause was not traced. One lead: the release made 11 to 13 role swaps in each run and this build 5, and the run with 13 ms made none, so the
 hottest loop may keep more load.

@@ -61,3 +61,14 @@ deleted while another server is down.
 That test failed in about 1 of 16 runs, through a race of its own. A compaction had read the table before the test damaged it,
 and then replaced it with an intact one, so the server rightly kept running. The test now damages the largest table again before
 each comparison (b05ecd7).
+
+## The checks of the manifest
+
+RocksDB lists its tables in `engine/MANIFEST-*`. After each write and each compaction, the name of the empty file `engine/committed-*` records the number, the length and the checksum of that list.
+
+| At a start | Effect |
+|---|---|
+| The manifest lacks any of those bytes | The store counts as damaged, and no table is deleted |
+| A later record names a missing table, as after a failed sync | It is removed. The log still has that checkpoint's entries |
+| Any table is missing, or has a wrong size or an invalid footer | The store counts as damaged. A running server checks the names and the sizes every 2 s |
+| Any table has a newer format | The server exits, and changes nothing |

@@ -66,3 +66,12 @@ One run of `peak-25x.json` on an idle EPYC machine: three servers with `--memory
 The target of 5 ms holds only in the last four minutes. Before, the tail follows the device's latency, which three servers with cold caches and the preload's compactions share.
 At saturation the disk is the limit: the servers used five of their 12 cores. The read threads then took 49 µs per miss, against the target of 40.
 The failures in the first 20 s were not diagnosed. One guess is that each table is opened by a blocking load, and each partition of a filter is read on first use.
+
+## Overload and moves before release 0.3.0
+
+Latencies are the p99 of reads / writes in ms. No request of the moves failed.
+
+| Measured | Result |
+|---|---|
+| `write_overload.py`: 3.3 GB per server, five shared cores, four runs | Stalls of up to 0.5 to 0.8 s. The small writes have a p99 of 153 to 220 ms |
+| `large_moves.py`: one machine, three runs | 0.8 to 2.2 / 4.1 to **6.9** before. At most 2.6 / **7.2** in a drain, a join or a repair, and 3.7 / **7.7** after a failover |

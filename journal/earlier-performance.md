@@ -151,3 +151,63 @@ A cache miss costs 1.1 to 1.5 reads of the disk. It serves about 52,000 per seco
 
 An inbox of 100,000 that is appended to and trimmed 300,000 times costs 16-29 µs per command, at the end as at the start
 (`--rounds 30 --size 100000`).
+
+## Release 0.2.0
+
+Measured with `--lease-period 40` on an idle 32-vCPU AMD EPYC virtual machine. Six servers and three managers shared 9 cores, and the generator used 7 others. Latencies are in milliseconds.
+
+### 0.2.0: Cached data
+
+`benchmarks/throughput.py --warmup 2 --rates 850000:20` runs `workloads/peak.json` with 4 GiB per server.
+
+| Client | ops/s | Runs | Read p99 | Write p99 | Cores |
+|---|---|---|---|---|---|
+| Native | 850,000 | 10 | 1.1 to 2.2, and once **9.9** | 3.3, 3.7, 3.9, 4.3, 4.4, 4.5, **5.1, 5.3, 5.5, 13** | 6.7 to 7.0 |
+| Redis protocol (`--bench-options=--stock --memory 1GiB`), 15 s | 850,000 | 1 | **6.8** | **7.0** | 8.1 |
+| The same, for 8 s afterwards | 600,000 | 1 | 2.6 | 2.8 | 7.0 |
+
+A Redis connection answers in order, so its reads wait for the writes before them.
+
+### 0.2.0: Data larger than memory
+
+`workloads/peak-10x.json` has 3.3 GB per server. A sixth to a fifth of its requests miss the cache.
+
+```sh
+benchmarks/throughput.py --memory 1GiB --workload workloads/peak-10x.json --rates 800000:14 300000:8 500000:8
+benchmarks/throughput.py --system kvrocks --workload workloads/peak-10x.json --warmup 2 \
+    --rates 5000:6 10000:6 25000:6 50000:6 100000:6 200000:5
+```
+
+| System | ops/s | Read p99 | Write p99 | Cores |
+|---|---|---|---|---|
+| RushKV, three runs | 300,000 | 2.4, 3.5, 2.3 | 4.7, **6.0**, 4.1 | 8.5 to 8.7 |
+| | 500,000 | **145, 31, 9.2** | **144, 34, 12** | 8.7 to 8.9 |
+| | At most 709,000, 620,000, 688,000 | Overload | Overload | 8.8 to 8.9 |
+| Kvrocks 2.14, one run | 5,000 to 25,000 | 34 to 101 | 49 to 109 | 7.2 to 9.0 |
+| | 50,000 | 11 | 13 | 6.7 |
+| | At most 68,000 | Seconds | Seconds | 6.0 |
+
+RushKV's runs share one preload, of 107 s on 11 cores. Each starts 4 s after a restart with an empty cache. In one, 882 requests failed at 500,000 ops/s.
+
+Kvrocks runs as two primaries and four asynchronous replicas that sync each write, with caches and buffers of about 1 GiB each. It is preloaded without syncs,
+in 249 s, and then restarted. Its lowest rates ran first, while its cores were still busy, so a rested Kvrocks may do better at them.
+
+The following are single runs of 15 s, with `--memory 256MiB --warmup 1`.
+
+| Workload | Contents | Data per server | ops/s | Read p99 | Write p99 |
+|---|---|---|---|---|---|
+| `documents.json` | Strings of 2 to 12 kB, and hashes of 60 fields | 1.1 GB | 15,000 | 0.85 | 3.1 |
+| `timelines.json` | Collections of 1,000 to 2,000 members | 0.4 GB | 40,000 | 0.96 | 2.7 |
+| `tokens.json` | Small strings, most with a TTL of 20 s; 58% writes | 0.3 GB | 70,000 | 1.0 | 3.2 |
+
+### 0.2.0: Other traffic
+
+`benchmarks/traffic_patterns.py PATTERN`, one run of 5 s each. Goodput is from 2 s of overload.
+
+| Pattern | ops/s | Read p99 | Write p99 | Goodput, ops/s |
+|---|---|---|---|---|
+| `flat` | 400,000 | 0.76 | 2.6 | 1,334,000 |
+| `write-heavy` (90%) | 200,000 | 0.72 | 3.3 | 691,000 |
+| `large-values` (16 to 64 KiB) | 10,000 | 0.77 | 3.0 | 59,000 |
+| `large-pages` (500 members) | 30,000 | 0.53 | 2.2 | 291,000 |
+| `unpipelined` (1,000 Redis connections) | 100,000 | 0.75 | **5.8** | 369,000 |

@@ -77,3 +77,66 @@ The first version of that report counted every failure of the manager link. By o
 With one loss, 40 seeds of the script passed, but only because the first election counted as a loss. It no longer does, and the readmission stays a known issue.
 
 The rule for stalls stays, because TCP turns loss into stalls, and because it covers a network that pauses. Counting rejected entries as stalls was not built: 2% loss everywhere would make every primary slow.
+
+## The rules at a79fa6c6
+
+**Measure.** A server keeps one latency window for each peer, for the manager and for its disk. A primary is *active* toward its followers while its requests are at most 100 ms apart, and
+for up to 2 s afterwards. An active pair probes after a silence of 4 ms if it is busy and has had no stall, and otherwise of 16 to 20 ms. These times run on a clock that stops
+while the process is frozen or starved, so a server does not blame its peers for its own pause.
+
+**Classify.** Each resource has one of four ranks.
+
+| Rank | A peer | The own disk, which makes its server *unfit* |
+|---|---|---|
+| Unreachable | Leaves a probe unanswered for the timeout, or has restarted | A log write takes twice the largest timeout, or the backups have had an entry for 1.5 timeouts |
+| Slow | Is unfit, or alone lacks an entry for 1.25 timeouts, or its connection was reset, or its shortest round trip exceeds 120 ms and four times the median, or it stalls for 1.5 common timeouts plus eight round trips in six of eight periods of 250 ms while neither server is saturated | Its fastest recent write exceeds 15 ms and four times the median of its peers. A full or failed disk, and a shutdown, count too |
+| Flapping | Works again after its third recent failure, for 1 to 16 s, or keeps losing heartbeats while this server does not | |
+| Healthy | Otherwise | Otherwise |
+
+The median of the round trips is taken with and without the manager, and the lower one counts. A backup whose primary exceeds 120 ms also measures the other backups.
+
+A log write is never late within twice the median peak of all disks, because disks that share a device stall together. A server is also unfit while one
+load of a key, also within a long request, has run for 3 s, or while its checkpoint writes nothing after writes have waited 5 s for it, unless the engines of all its peers are behind too. So is a server that lacks CPU time.
+
+The timeout is 24 ms on a quiet network. Probe intervals grow with it, and so does an optional lease, up to 600 ms. It follows the *tail* of a link:
+the round trip that it has reached in three of the last 32 periods of 250 ms. A single stall therefore lengthens no failover.
+
+| It grows to | When |
+|---|---|
+| Three times the median tail plus ten of the shortest round trips, at most 40 ms | The machines or the network stall often |
+| Twice the median tail, at most 480 ms | The network is slow |
+| 1.5 times the peer's tail, or its second longest stall of the last 16 s, at most 120 ms | That peer is often late. An answer after more than 120 ms and four timeouts ends an outage, and does not count |
+| 48 ms, or 1.5 times the peer's peak latency up to 240 ms | The peer, or this server, has a backlog of requests half of the time |
+| Twice the longest stall that two peers have had, which decays in 2 minutes, at most 240 ms | The frames of the pair are over 12 ms apart |
+| 240 ms more | The pair has never exchanged a frame |
+
+**Decide.** Two pure functions in `health/policy.rs` choose the change. Health only ranks the choices, so a partition that has
+nothing better keeps a slow member.
+
+| Who | Condition | Change |
+|---|---|---|
+| Primary | A backup is slow or unreachable, and a better one has just answered | Eviction |
+| Primary | A level learner is healthy, or is better than every backup | Admission |
+| Primary | It is unfit, and a full backup works | Handover. With one backup, it first waits 1 s for its disk |
+| Primary | No backup works for 250 ms | A log replica |
+| Backup | The primary is unreachable | Failover, at once. Each later backup waits two timeouts more |
+| Backup | The primary is unfit, or slow, or keeps losing heartbeats, or needs a manager and reaches none, for 1 s | Failover |
+
+A server proposes to remove a member, or to replace its primary, only after a manager has answered a further heartbeat. One that receives
+nothing would otherwise remove the members that work.
+
+For the same reason, a backup probes another server once its primary is late. If no server answers within one more timeout, its failover keeps all members, and
+it starts no second one within 4 to 24 s. A new primary removes no silent member before a follower has acknowledged it.
+
+A backup waits 0.5 s more if it is unfit, a log replica, or the likely cause: most of its peers, or the manager, are late too. From its
+second recent failover of a partition, it waits 0.1 to 1.5 s more.
+
+An idle pair exchanges nothing. A server checks a peer once for each hint:
+
+| Hint | Failover of an idle primary |
+|---|---|
+| A client's request at a backup. The native client and the proxy send one when a primary is silent for 10 ms | Under 50 ms |
+| Another peer has found it unreachable. One backup keeps watching a server for 2 s after a request of a stock client | One timeout later |
+| The manager names it as silent for 300 ms, unfit, or cut off from its backups | 150 to 550 ms |
+
+A server that has reached no manager for 1 s probes its idle primaries once per second. If it needs a change, it sends its proposals through a server that reaches one.

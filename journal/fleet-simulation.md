@@ -239,3 +239,71 @@ A rerun had a read outage of 138 ms, just after a freeze had ended. The woken ba
 followed 3 ms later. The new primary then waited 140 ms to reconcile. The manager stops pushing maps to a server that has been silent
 for 1 s, and the heartbeat timer stands still during a freeze, so a woken server learned of no change for up to 200 ms. A heartbeat is
 now also due 900 ms of real time after the previous one. Pushing to silent servers instead would waste the leader's link in a zone loss.
+
+## The model at a79fa6c6
+
+### How a run works
+
+1. The cluster is created and idles until every replica has had a checkpoint, which takes about 20 simulated seconds.
+2. Four native clients, or up to 90 on `small-machines`, send Poisson arrivals, open-loop, and validate every reply. Three more clients record a history.
+3. The script injects faults, and measures the requests of the affected partitions.
+4. The history is checked, and the figures are compared with their targets.
+
+**Trials** start 300 ms or more apart on different servers, so they overlap in time, but no partition is in two at once.
+The first hits the hottest partition. A server is a primary of some partitions and a backup of others, so the two groups
+are measured separately. A backup that a role swap promotes just as its fault starts has the target of a primary.
+
+**Data is accounted, not stored.** Every replica reports 1.5 GB, and a snapshot of it yields padding records up to that
+size. They pass through the product's copy code and are charged to the disks, links and event loops, and the receiver
+discards them. `partition-copy` and `double-failure` move every byte. In the other scenarios one byte stands for 256, and
+the chunk size and the copy rates are divided by 256, which keeps the number and the timing of the chunks.
+
+**Threads.** With 100 servers or more, up to six worker threads run the servers' turns, and the main thread runs everything else. The
+effects of a turn are applied within the shortest latency of the model, so a timer can fire up to 13.5 µs late on `loopback`. The
+result does not depend on the number of threads. A run with `--timeline` uses one, and so does a run that finds no spare cores.
+
+**Oracles** check every configuration. The durability, order, state and lease checks cover the hottest partition and 64
+others (16 in scenarios without faults), and the trials aim at those.
+
+### Hardware model
+
+| Parameter | `loopback` | `small-machines` |
+|---|---|---|
+| Hosts | One per server; 4 clients | One per 3 servers; 3 clients per 10 servers, each on its own host |
+| One-way network latency | 35 µs; 1.6% of the messages up to 0.6 ms | 0.9 ms |
+| Packet processing | Unlimited | One queue per host: 7 µs per message and 20 µs per batch, at each end. Hosts differ by a factor of 2. Each stalls every 300 ms, for 5 ms on average and with a heavy tail |
+| Log write with sync | 0.4 ms; 0.8% up to 3.8 ms | 1.7 ms; 0.8% up to 16 ms |
+| Event loop | 50 µs to wake, 4 µs per input or output, 6.5 ns per byte | The same, but 36 µs per input or output |
+| Link, disk | 1,250 MB/s out of each server, 1,000 MB/s | The same |
+
+Messages that wait at the same time for one destination host form a batch. A log write or a control frame waits for half a 256 KiB request of a running copy or checkpoint, not for all of it.
+
+### One machine
+
+The `loopback` profile was fitted to these measured rows, so the agreement is a fit and not a validation. Times are in ms.
+
+| Cluster, ops/s | Source | Read p50 | p99 | p99.9 | Write p50 | p99 | p99.9 |
+|---|---|---|---|---|---|---|---|
+| 12 servers on one machine, 5,000 | Measured | 0.19 | 0.47 | 0.97 | 1.04 | 3.3 | 7.9 |
+| | Simulated | 0.19 | 0.55 | 0.70 | 0.97 | 3.0 | 4.1 |
+| The same, 20,000 | Measured | 0.20 | 1.4 | 4.8 | 1.26 | 9.2 | 14 |
+| | Simulated | 0.19 | 0.55 | 0.73 | 1.04 | 3.5 | 4.3 |
+| The same, 100,000 | Measured | 0.29 | 1.7 | 8.1 | 1.65 | 7.7 | 17 |
+| | Simulated | 0.19 | 0.56 | 0.73 | 1.19 | 3.8 | 4.5 |
+
+    rushkv dev --servers 12 --partitions 96
+    rushkv bench --address 127.0.0.1:7000 --workload workloads/peak.json --rate 5000 --duration 6 --warmup 1
+    rushkv sim --scenario fleet --size small --rate 5000
+
+The measured rows are single runs on 12 cores of a 32-core AMD EPYC machine, whose one disk served all the servers and
+other jobs. The model gives each server its own core and disk. It matches the lightly loaded run up to p99, and
+underestimates p99 by 2 to 3 times at the higher rates. A simulated p99 under 5 ms is therefore no evidence for shared hardware.
+
+### Separate machines
+
+The `small-machines` profile was fitted to earlier runs on real machines. With 300 servers, its read p99 is about half of the measured one.
+
+    rushkv sim --scenario fleet --hardware small-machines --servers-per-host 1 --duration 4
+
+The medians are within about 30%, but **the model underestimates the p99 by 1.6 to 4 times**. It has no preloaded data, and it missed the saturation of
+the hottest partition's machine. It does not predict outages or false failovers: a frozen primary among 30 servers costs 891 ms in the model and 174 ms on real machines.

@@ -108,3 +108,29 @@ sharing. Its p99 was normal and it had 435 retries, so they probably fell in the
 | The budget | One hedge per 20 reads, saved for 2 s: all reads of one server in six for 0.6 s. Hedging stops while a quarter of the reads are late, and avoids overloaded servers |
 | Hot keys | A slot with 0.8% of the client's reads sends up to three quarters of them to its backups, as long as they answer faster than the primary. A backup that declines one as overloaded gets none for 16 times that read's wait, doubling with each further decline, between 4 ms and 4 s |
 | Zone | Reads go to a member in the client's zone. That saves bytes between zones, but a backup's confirmation still crosses them |
+
+## The results of release 0.2.0
+
+Measured on an idle 32-vCPU AMD EPYC virtual machine, in three rounds of alternating builds. The figures are those of release 0.2.0 with `--lease-period 40`. Each range covers all runs, and
+times are in milliseconds. *Primary only* is the same protocol without reads at backups.
+
+```sh
+benchmarks/outages.py untouched-reads rotating-pauses pausing-server --servers 10 --duration 6
+benchmarks/throughput.py --servers 3 --workload workloads/hot-key.json --rates 4000000 6000000 --duration 2 --load-cpus 9-31 \
+    --background-workload workloads/hot-key-writes.json --bench-options="--no-sharing --threads 12"
+benchmarks/throughput.py --rates 850000 --duration 6 --load-cpus 9-20
+```
+
+| Figure | Target | 0.2.0 | Primary only | 0.1.1 | Result |
+|---|---|---|---|---|---|
+| A primary freezes: longest read of an unwritten key | 15 | 5.9-8.6 | 53-60 | 206-209 | Met |
+| The same: requests over 5 ms, at 100,000 ops/s | A sixth of 0.1.1 | 273-787 | 551-764 | 2,096-2,509 | Met by the median; **missed** in three of six freezes |
+| One server of ten pauses every second: read p99, p99.9 | 5, 15 | 0.6-0.7, 1.1-2.3 | | | Met |
+| Another one each second | 5, 15 | 0.7-1.0, 3.3-6.4 | 0.9-1.5, 37-55 | | Met |
+| One key with 1,000 writes/s, without sharing: million reads/s under overload | 2.5 times the primary | 2.3-3.1 | 1.3-1.5† | | **Missed**: 1.8-2.4 times |
+| The same with sharing, on a busy machine | | All 8 offered, at a p99 of 0.5-0.8 | | | Met |
+| No fault, 850,000 ops/s: read p99, write p99 | 3% less throughput | 1.1-1.4, 3.5-5.0 | 1.1-1.4, 3.6-4.3† | | Both stay under 5; the highest rate was not searched |
+
+† The servers of 0.2.0, with hedging, spreading and sharing off.
+
+One of the three runs without a fault had 780 false failovers of partitions; none of those marked † had any. Reads of keys with a write in flight still wait about 50 ms.

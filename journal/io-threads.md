@@ -53,3 +53,13 @@ These runs predate X25519, whose own gain is not measured.
 ## Not done
 
 Frames between servers are still written by the event loop, as are replies above 64 KiB. Connections with input in every turn [stay on the loop](cached-hot-path.md).
+
+## Cores per server at a79fa6c6
+
+`benchmarks/server_cores.py` runs `peak.json` over unpipelined TLS connections, 1,000 per server. These are single runs on a slower machine than the others on this page:
+
+| Servers | Release 0.3.0, ops/s | Now |
+|---|---|---|
+| Three, with one core each | 74,000 | 84,000 |
+| Three, with four cores each | 95,000 | 285,000 to 305,000 |
+| Twelve, on the same twelve cores | | 298,000 |

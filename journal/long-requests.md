@@ -166,3 +166,47 @@ A transaction of 400,000 `GET`s held the event loop for 175 ms and then four tim
 
 On idle cores, 100,000 commands have turns of at most 25 ms, directly and through the proxy, and six such transactions changed no role. On a busy Xeon they took up to 55 ms,
 and caused a failover in one trial of one. There, 0.3.0 had a failover at 101,000, 150,000 and 200,000 commands, one trial each.
+
+## The rules at a79fa6c6
+
+No request holds the event loop for long. While one of the jobs below has a partition's cache, the requests of that
+partition wait, and other partitions are served.
+
+| Work | Limit on the event loop | Beyond it |
+|---|---|---|
+| Executing a request | 16,384 visited elements; a lookup counts as four. A write of 2 MiB. 2 MiB of values read, and one more value. 8 MiB loaded | Once older requests have finished their loads, a job takes the cache and runs the request, with its loads |
+| Staging a write | 1,024 mutations | Later writes wait for its commit, and a job applies it |
+| Committing | 2,730 mutations of one partition at once | A job applies the rest |
+| Logging the write of a request that ran in a job | 128 KiB per turn. 1 MiB may be uncommitted, doubling with each second of the request up to 8 MiB | It is always 192 entries. It takes effect with the last, and has that entry's version |
+| Sending replies | 512 KiB per connection and turn. A turn stops executing after 1 MiB of read replies | A reply over 1 MiB is moved into its connection, not copied |
+| Evicting | 512 buckets per turn, or 2,048 above the budget | The next turn continues |
+| Deleting expired keys | 128 keys per step | The next step continues |
+
+Long requests have 16 threads of their own, so loads and replication never wait for them. The job of a request that is refused, or whose connection
+closes, is cancelled and returns the cache. A pipeline through the proxy or the native client ends its job after the first long command.
+
+Any other entry between the fragments of a write abandons it, and the request runs again. A checkpoint never ends between
+them. Each fragment restarts the hold timeout of its request. If the request is refused or its connection closes, no further
+fragment is logged, and the write has no effect.
+
+### The queue
+
+Its measurement predates release 0.3.0.
+
+A request is *long* if it needs a job, has over 1,024 mutations, or writes at least 256 KiB while its partition has a queue or no write
+capacity. A short request waits for one long request, however many are queued. The requests of one RESP connection keep their order.
+
+| Rule | Detail |
+|---|---|
+| Long requests start one at a time | In the order of their arrival. Long reads pass writes that wait for capacity, and after 1 s also one that waits for its commit |
+| Short requests run before each | Those that had arrived when the partition became free. Their loads and pipelines get up to 1 s |
+| A queued request is refused with `TRYAGAIN` | After 4 s, or 10 s for the native client and the proxy |
+| The hold timeout of 4 s restarts | When the request starts |
+
+`benchmarks/large_write_queue.py --server-cpus 0 --load-cpus 2-3 --duration 15` puts three servers on one core of a virtual machine.
+The small requests share a proxy with the large writes. Measured in four runs:
+
+| Large writes, without a pause | Per second | Timed out after 15 s, per run | Slowest small read | Slowest small write |
+|---|---|---|---|---|
+| 8 clients, `ZUNIONSTORE` of 200,000 members | 0.8 to 1.3 | 0 or 1 | 1.2 s | 1.9 s |
+| 24 clients, `SET` of 8 MB (`--writers 24 --size 1000 --value-bytes 8000000 --memory 128MiB`) | 2.3 to 2.8 | 1 to 3 | 1.1 s | 1.6 s |

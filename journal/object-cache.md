@@ -103,3 +103,43 @@ in the microbenchmark, µs, both changes together, old and new at the same time:
 | After | 4.0, 3.1, 3.8 | 8.1, 6.2, 6.8 |
 
 What remains is three random chunks per pair of commands, because members are ordered by hash.
+
+## The rules at a79fa6c6
+
+| Situation | What happens |
+|---|---|
+| A key is not cached | Its header is loaded, and all elements if there are at most 256. Absent keys are cached too |
+| A turn has at most 8 loads, or 32 on one core | The event loop runs them, with reads that never block: from the page cache, within the attempt of the request, or else through io_uring. Threads take the loads of a busier turn in batches, and those that exceed 128 KiB, run in reverse or meet a range deletion |
+| A part of a large collection is not cached | 64 elements, or a requested page of 16 or more, are loaded from there on, and more each time the same request misses |
+| A request lacks many keys | One round loads them all, up to 8 MiB. Requests that lack the same data share a load |
+| A request in a job keeps finding new misses, like a script whose keys depend on its replies | It loads at each miss and continues, instead of starting again |
+| The partition was empty and no key has been evicted | New keys need no load |
+| A key has uncommitted writes | Reads ignore them. Writes see them. A reply that depends on one waits for its commit |
+| The cache reaches 15/16 of its budget | A clock evicts small objects whole, and large collections by chunks of up to 128 entries |
+| The clock finds 3/4 of the budget pinned by unpersisted writes | A checkpoint starts |
+| The cache exceeds 5/4 of its budget plus 1 MiB, with unpersisted writes | Writes wait for a checkpoint |
+| A partition is promoted | A job replays the unapplied payloads, unless the backup had a cache |
+| A partition is demoted or flushed, or a large key is deleted | The event loop frees 256 objects or chunks per turn |
+
+### Limits
+
+- The resident size can exceed a budget below about 512 MiB during a bulk load on starved cores, and
+  with requests, replies or client backlogs of tens of megabytes.
+- The writes of one connection wait behind its own backlog. Clients that share a proxy with a bulk load therefore wait for it during an overload.
+- On saturated cores, the digests of `admin verify` compete with the compactions that their checkpoints cause. It then takes 14 to 23 s for 2,048 partitions.
+- A few large values that are overwritten among many small ones that lie over 128 KiB apart, or while writes are held, are dropped only with later garbage. So are the values overwritten just before a power loss.
+- A collection whose name has over 8 kB needs twice that on disk per member, and a load reads one block per member.
+- Every write reads the key's header first, so a write to an uncached key waits for a load. So does each new member of
+  a collection that is larger than the cache, which makes an append about 15 times as expensive.
+- A request keeps all the data that it reads in memory until it finishes. One that would load more than the object cache
+  holds is refused. A count or a rank keeps at most an eighth of that, unless its transaction has written the key. Its loads cannot be evicted meanwhile, so a request that loads most of that
+  amount can exceed a small `--memory`.
+- The event loop copies every request, and logs a write that needs no job as one entry. Values of tens of megabytes
+  therefore hold it for tens of milliseconds, which can cause an eviction. So does a large reply that must wait for an
+  earlier reply or for a commit.
+- A request whose job needs longer than the hold timeout of 4 s is refused, and a retry starts again.
+- Long requests wait for each other. With 10 s of them queued in one partition, they miss the promise of service within 10 s.
+- The other writes of a partition wait for all fragments of a large write, and are refused after 4 s.
+- A key scan reads up to 32 KiB of the elements of each collection that it passes.
+- Each step of a key scan decodes the partition's unapplied payloads, in a job, unless the partition has fewer cached keys than
+  unapplied entries, and under 512. Use a large `COUNT` on a busy partition.

@@ -140,3 +140,38 @@ Later trials of a run are slower with both builds. We did not find out why; the 
 **Thirty minutes at 850,000 ops/s** (d24ef09, one run). The servers had nine cores to themselves, but the host's load average was 40 to 60, the generator shared its cores, and tests
 used the same disk. There were 2,932 failovers and 11,819 evictions of partitions, 4.8 million of 1.53 billion requests were shed, and the p99 was 1.5 s. No log was kept, so the share of the
 other work is unknown. One of three short runs on an idle host had 780 failovers too (hedging.md).
+
+## The results of release 0.2.0
+
+A time is the longest request of a trial, in milliseconds. The runs of 0.1.1 (commit e7d3e26) alternated with the others.
+
+A 32-vCPU AMD EPYC virtual machine with one disk, whose servers and managers share 24 cores. No request failed.
+
+| Fault | Target | Trials | Worst | Median | 0.1.1: worst | Result |
+|---|---|---|---|---|---|---|
+| A server with primaries freezes | 80 | 21 | 53 | 50 | 249 | Met |
+| It dies† | 80 | 21 | 57 | 55 | 257 | Met |
+| Its disk stalls† | 80 | 5 | 54 | 52 | 67 | Met |
+| A backup freezes: writes | 80 | 21 | 79 | 42 | 44 | Met |
+| The same: reads | 10 | 21 | 14 | 7 | 9 | **Missed** |
+| The manager leader and a server die† | 1,000 | 5 | 562 | 248 | 262 | Met |
+| Rolling restart | 10 added | 21 | 22 | 15 | 25 | Met |
+| No fault, for 2 s† | | 5 | 17 | 7 | | |
+
+† Measured before reads at backups. The figures of 0.1.1 in this table are from separate runs.
+
+These runs used `--lease-period 40`, whose fence of 49 ms is the lower bound of a failover. A backup is back 0.2 s after its freeze, or
+1.1 s if it counts as flapping. The other scenarios have no current figures.
+
+Six servers and three managers on 9 cores.
+
+| Scenario | Target | Measured | 0.1.1 | Result |
+|---|---|---|---|---|
+| A primary freezes at 600,000 ops/s, 21 trials | 80 | 58 to 426; median 111 | 247 to 1,826; median 315, and 19,577 failed requests | **Missed** |
+| No fault, 850,000 ops/s for 30 minutes, while other work loaded the host and its disk | No failover on a quiet host | 2,932 failovers and 11,819 evictions of partitions; 0.3% of the requests were shed | | **Missed**; a short run on an idle host had failovers too |
+
+At 600,000 ops/s the five remaining servers are close to saturation, and start the lost partitions with cold caches. The change of
+configuration takes about 12 ms, and most of the time is the backlog that follows. Without spare CPU, that backlog lasts for tens of seconds.
+Caches that are always warm did not remove it.
+
+The fleet has the outages on separate machines.

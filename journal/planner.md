@@ -121,3 +121,31 @@ A server starts one swap per 4 ms, and one paced copy per 40 ms, for every 640 r
 60 machines that stall made 3,631 role swaps in 12 minutes of faults (measured). While a store was away, the count pass spread its primaries along paths, and undid that on its return. A group with such a store now tolerates
 a larger difference. In the planner's test, 20 brief absences of stores with 7 primaries took 226 swaps before, and 140 after. Suspending the balancer in such a group was rejected, because a limit or a
 stability period can last for minutes.
+
+## The rules at a79fa6c6
+
+| Priority | Pass | Acts when |
+|---|---|---|
+| 1 | Urgent repair | Fewer than two targets work. It adds one outside all budgets, on a draining server if no other works |
+| 1 | Repair, drain | A target is lost, replaced, removed, draining or cut off from its primary. Partitions with the fewest members go first |
+| 2 | Spread | Two replicas share a `--host` or `--zone`. Zones are not spread onto a server with 1.5 times the mean replica count |
+| 2 | Space | The replicas of a server exceed 80% of what its disk can hold, or that disk is full |
+| 3 | Primaries | A server exceeds the load limit by 3%, or two differ by two primaries. It swaps roles |
+| 4 | Groups | A replica is outside its partition's group. Each group holds partitions in proportion to its size |
+| 4 | Replicas | Two servers of a group differ by two replicas |
+| 4 | Hot partition, bytes | Nothing else is pending, and no swap relieves a server, or one exceeds the mean size by 20% and 1 GiB |
+
+A server receives a replica only if it then stays within 70% of its disk. Without such a server, a repair or a drain uses any that the replica fits on,
+and an urgent repair even a full one.
+
+Load is requests per second on primaries, and is ignored while every server is below 1,000. The limit is about 1.04 times the larger of the mean and the hottest partition.
+
+Each move lowers one cost and raises none of higher priority, so the moves end. Rates are smoothed, and adopted after 6 s of steady load or once a minute,
+so bursts and slow drifts cause no move. The journal has the measured balance and planning times.
+
+| Bound | Value |
+|---|---|
+| Paced copies of one server | 1, or up to 64 that total 512 MiB |
+| Swaps in progress | 32, and 8 toward one server |
+| Moves in one plan, and so in `admin balance plan` | 2,048 |
+| Mass failure: a zone is absent, or 3 servers and 15% of all | Only urgent repairs, and those of removed or replaced servers, run. The replacement timeout restarts afterwards |

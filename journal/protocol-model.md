@@ -152,3 +152,13 @@ That explained only the rows without silence. A delay that starts at once causes
 frames, so the script with the delay never tested a first contact. With the delay raised in ten steps, 320 ms of silence causes no failover
 and 360 ms causes one, which is the timeout of 120 ms plus the allowance of 240 ms. Without delay, the figures are 240 and 280 ms. The script
 now requires 240 and 320 ms. The former 400 ms exceed the allowance that the shorter timeouts give.
+
+## What the model leaves out
+
+- **The code.** Only the scripts and the swarm check that the two agree.
+- **Progress.** A partition that never serves again satisfies every invariant.
+- **Clock arithmetic.** A grantor's count of a lease outlasts the holder's. An expiry is an entry that changes the answer without naming the key.
+- **Storage.** A step syncs what it writes. There are no caches, checkpoints, fragments, or trimmed or damaged logs. An old disk
+  holds a prefix of its store's log, and a store restarts at most once.
+- **A second partition's log.** Only its revocations appear.
+- **Targets, recovery with data loss, and the managers' consensus and rebuild.**

@@ -61,3 +61,20 @@ The cost while nobody subscribes is not measured, and `benchmarks/pubsub.py faul
 Through the proxy, 19 of the 27 application checks pass, against 6 in release 0.3.0. Seven of the others need several slots in one request, and one needs client tracking.
 
 Of Valkey 9.1.0's tests, `pubsub.tcl` passes 27 of 34 and `pubsubshard.tcl` 9 of 10, without those that need `maxmemory` or a replica. Five failures send `CLIENT REPLY`, and three expect a reply before the connection's own message.
+
+## Delivery latency at a79fa6c6
+
+`benchmarks/pubsub.py rates`: three servers on five cores, which compilers also used. Six channels have 20 subscribers each, and `SPUBLISH` sends 100 bytes.
+Each row is one run of 3 s, in which no message was missing. Such noisy runs do not rank the systems.
+
+| Path | Deliveries/s | Median | p99 |
+|---|---|---|---|
+| Direct | 500,000 | 4.8 | 15 |
+| Direct | 2,000,000 | 12 | 65 |
+| Proxy | 500,000 | 5.8 | 19 |
+| Proxy | 2,000,000 | 9.6 | 28 |
+| Valkey Cluster | 500,000 | 0.76 | 5.0 |
+| Valkey Cluster | 2,000,000 | 407 | 669 |
+
+These runs **miss the target**, a p99 under 5 ms at two million deliveries/s. Its nine idle cores are not measured.
+Delivery resumes within 200 ms of a crash in the simulator; with real processes that is not measured.

@@ -35,3 +35,18 @@ That recovery, with a standby attached, is not simulated.
 On real processes, `tests/standby.rs` checks one history across six switchovers with crashes, TLS and users.
 
 The [results](../docs/results/performance.md#standby-cluster) have the measurements.
+
+## Lag and pauses at a79fa6c6
+
+`benchmarks/standby.py --rate 20000`: two clusters of three servers and 64 partitions, with TLS, on eight cores of a busy machine. A relay adds a round trip of 80 ms. This is one run of `writes.json`.
+
+| | Measured | Target, at 150,000 writes/s |
+|---|---|---|
+| Lag of the worst partition, including 40 ms for the acknowledgement | Median 185 ms, at most 221 | p99 under 250 ms |
+| Longest request during a switchover; none failed | 496 ms, and 267 on the way back | 500 ms |
+| Switchover of all partitions | 1.5 s | |
+| Promotion | 1.1 s | 5 s |
+| Writes that it lost | Those of the last 15 to 122 ms, by partition | |
+| Cores of the standby's servers, and of `replicate` | 0.54 and 0.11 | |
+
+The target's rate is **not measured**: that machine could not serve it even without a standby. Overloaded at 40,000 writes/s, the lag reached 318 ms.
