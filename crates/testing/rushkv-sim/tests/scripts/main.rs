@@ -1,5 +1,5 @@
 //! Scripted schedules for the known hazards of primary-backup replication, and for the rules of membership and
-//! restart. `docs/design/testing.md` maps each hazard and rule to its script.
+//! restart. `README.md` in this directory maps each hazard and rule to its script.
 //!
 //! A script steers a simulated cluster into one situation, and asserts that the situation arose. All oracles run
 //! throughout, and each script ends with the availability, convergence and history checks of a swarm run.
