@@ -41,7 +41,7 @@ pub use protocol::digest::COMPARISON_TIMEOUT;
 pub use protocol::lease::MAX_LEASE;
 pub use protocol::read_states::ReadGroup;
 pub use replicator::{LogProgress, Replicator};
-pub use settings::{CopyPacing, ReplicationSettings, Timeouts};
+pub use settings::{CopyPacing, FramePacing, ReplicationSettings, Timeouts};
 pub use size_class::SizeClass;
 pub use storage::catalog_copy::remove_catalog_copy;
 pub use storage::entries::EntryRange;

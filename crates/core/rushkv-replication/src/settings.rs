@@ -55,6 +55,18 @@ pub enum CopyPacing {
     Fixed,
 }
 
+/// Which frames wait for the answer to the previous probe on a slow and congested link. See `journal/frame-pacing.md`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum FramePacing {
+    /// None. That saves a read up to one round trip, but needs half as many packets again. Use it if the machines have
+    /// spare capacity for packets, although their round trips vary.
+    Off,
+    /// Those without entries or acknowledgements.
+    Reads,
+    /// All. That saves a tenth of the packets, but adds about one round trip to a write. Use it if packets limit the machines.
+    All,
+}
+
 /// The settings of a [`crate::Replicator`]. They may differ between servers.
 #[derive(Clone, Debug)]
 pub struct ReplicationSettings {
@@ -70,6 +82,8 @@ pub struct ReplicationSettings {
     /// of reads with all backups, and needs no clock. A lease saves that round trip. It is off by default because a primary
     /// whose monotonic and wall clocks both stop can then answer a stale read. Use it only where no hypervisor pauses a server.
     pub lease_period: Duration,
+    /// The frames that wait on a congested link.
+    pub frame_pacing: FramePacing,
     /// The timeouts of failure detection.
     pub timeouts: Timeouts,
     /// The interval between heartbeats to the manager.
@@ -103,6 +117,7 @@ impl ReplicationSettings {
             managers,
             log: LogSettings::default(),
             lease_period: Duration::ZERO,
+            frame_pacing: FramePacing::All,
             timeouts: Timeouts::default(),
             heartbeat_interval: Duration::from_millis(200),
             checkpoint_bytes: 128 << 20,

@@ -8,7 +8,7 @@ use rushkv_types::driver::{FrameLane, Host};
 use rushkv_types::frame::{FrameKind, append_frame, append_value};
 use rushkv_types::{Address, ClusterMap, Duration, Instant, Member, StoreId};
 
-use super::frame_pacing::{FramePacer, compute_max_delay};
+use super::frame_pacing::{FrameDelays, FramePacer};
 use super::lease::{ClockComparison, LeaseGrantor, LeaseHolder};
 use super::messages::{Envelope, FrameHeader};
 use crate::clock::{Clock, RunTime};
@@ -16,7 +16,7 @@ use crate::cluster::frame_relay::Route;
 use crate::health::classifier::Health;
 use crate::health::peer::{PeerMonitor, SelfReport};
 use crate::storage::write_limit::{WriteLimit, WritePacer};
-use crate::{ClockStop, ReplicationSettings};
+use crate::{ClockStop, FramePacing, ReplicationSettings};
 
 /// Output buffers above this capacity are released after use.
 const RETAINED_BUFFER_BYTES: usize = 1 << 20;
@@ -87,10 +87,14 @@ impl Peer {
         self.route.insert(Box::new(Route { relay, address, local_request_at, remote_request_at }))
     }
 
-    /// Returns the longest time for which a frame waits for the answer to an earlier probe.
+    /// Returns how long a frame may wait for the answer to an earlier probe.
     #[inline]
-    pub fn get_max_frame_delay(&self, now: RunTime) -> Duration {
-        compute_max_delay(self.monitor.window.get_floor(), self.monitor.window.get_tail(now))
+    pub fn get_frame_delays(&self, pacing: FramePacing, now: RunTime) -> FrameDelays {
+        FrameDelays::from_round_trips(
+            pacing,
+            self.monitor.window.get_floor(),
+            self.monitor.window.get_tail(now),
+        )
     }
 
     /// Returns whether further entries must wait for a later frame.
@@ -312,6 +316,7 @@ impl Peers {
 
     #[inline]
     pub fn queue_message(&mut self, index: PeerIndex, envelope: &Envelope<'_>) {
+        self.peers[index].frame_pacer.record_message(&envelope.message);
         self.defer_message(index, envelope);
         self.queue_frame(index);
     }
@@ -337,13 +342,13 @@ impl Peers {
 
     /// Excludes the frames that must wait from the output of this turn, and returns the earliest time at which one is due.
     #[inline]
-    pub fn delay_frames(&mut self, clock: &Clock) -> Instant {
+    pub fn delay_frames(&mut self, pacing: FramePacing, clock: &Clock) -> Instant {
         let mut deadline = Instant::NEVER;
         self.queued.append(&mut self.delayed);
         self.queued.retain(|&index| {
             let peer = &self.peers[index];
-            let max_delay = peer.get_max_frame_delay(clock.run_time);
-            let release_time = peer.frame_pacer.get_release_time(max_delay, peer.output.len());
+            let delays = peer.get_frame_delays(pacing, clock.run_time);
+            let release_time = peer.frame_pacer.get_release_time(delays, peer.output.len());
             if release_time > clock.now {
                 self.delayed.push(index);
                 deadline = deadline.min(release_time);

@@ -368,7 +368,8 @@ impl Replicator {
     pub fn flush_output(&mut self, host: &mut dyn Host) -> Instant {
         self.advance_checkpoint(host);
         self.submit_pieces();
-        let frame_deadline = self.context.peers.delay_frames(&self.context.clock);
+        let frame_deadline =
+            self.context.peers.delay_frames(self.context.settings.frame_pacing, &self.context.clock);
         // A lease of length zero covers only the reads that arrived before its frame's send time.
         if self.context.peers.has_output() {
             self.read_clock(host);

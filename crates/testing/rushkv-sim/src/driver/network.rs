@@ -81,6 +81,8 @@ pub struct Network {
     pub frame_bytes: Vec<(u64, u64)>,
     /// The number of frames and of segments of client streams.
     pub packet_count: u64,
+    /// The number of frames among them.
+    pub frame_count: u64,
 }
 
 impl Network {
@@ -100,6 +102,7 @@ impl Network {
             frame_filter: None,
             outlier_delay: 0,
             packet_count: 0,
+            frame_count: 0,
             frame_bytes: vec![(0, 0); endpoint_count],
         }
     }
@@ -177,6 +180,7 @@ impl Network {
         if self.egress_queues[source].get_idle_time(is_bulk) > departure_time + MAX_EGRESS_BACKLOG {
             return [None, None];
         }
+        self.frame_count += 1;
         let mut arrival_time =
             self.transmit_bytes((source, destination), departure_time, byte_count, is_bulk);
         let (mut reorder_delay, mut duplicate_delay) = (0, None);

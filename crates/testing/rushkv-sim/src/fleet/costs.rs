@@ -10,6 +10,7 @@ const MANAGER_READ_EVENTS: [&str; 2] =
 /// The totals since the start of the run.
 struct Totals {
     packet_count: u64,
+    frame_count: u64,
     manager_read_count: u64,
     /// The busy times of the managers' event loops, of the servers' event loops, and of their hosts' packet queues.
     busy_times: [Vec<Time>; 3],
@@ -31,6 +32,8 @@ impl Fleet<'_> {
         self.require_at_most("reads_confirmed_by_manager_percent", 100.0 * manager_share, 1.0);
         let packet_count = (last.packet_count - first.packet_count) as f64;
         self.add_figure("packets_per_request", packet_count / (read_count + write_count), packet_target);
+        let frame_count = (last.frame_count - first.frame_count) as f64;
+        self.add_figure("frames_per_request", frame_count / (read_count + write_count), None);
         let resources = ["manager_loop", "server_loop", "packet_queue"]
             .into_iter()
             .zip(first.busy_times)
@@ -57,6 +60,7 @@ impl Fleet<'_> {
         let get_loop_time = |machine: usize| world.machines[machine].busy_time;
         Totals {
             packet_count: world.network.packet_count,
+            frame_count: world.network.frame_count,
             manager_read_count: MANAGER_READ_EVENTS
                 .iter()
                 .filter_map(|name| world.probe_counts.get(name))

@@ -12,7 +12,8 @@ use rushkv_cli_support::size::{parse_rate, parse_size};
 use rushkv_engine::{EngineSettings, record_quarantine};
 use rushkv_object_store::ArchiveStore;
 use rushkv_replication::{
-    CopyPacing, DAMAGED_MARKER, MAX_LEASE, Quarantine, ReplicationSettings, has_marker, mark_damage,
+    CopyPacing, DAMAGED_MARKER, FramePacing, MAX_LEASE, Quarantine, ReplicationSettings, has_marker,
+    mark_damage,
 };
 use rushkv_runtime::{
     AbsentEngine, FileDisk, LoopCpu, SpaceMonitor, bind_listener, check_io_uring, enable_idle_priority,
@@ -103,6 +104,10 @@ struct TuningOptions {
     /// clocks. Use it only on machines that no hypervisor pauses or migrates, and whose clock rates are within 10%.
     #[arg(long, value_name = "MILLISECONDS", value_parser = clap::value_parser!(u32).range(..=MAX_LEASE.as_millis() as i64))]
     lease_period: Option<u32>,
+    /// Which frames to a peer wait for the answer to the previous probe if its link is slow and congested: `reads` (those without
+    /// entries or acknowledgements), `all` (the fewest packets) or `off` (the lowest latency if packets are cheap).
+    #[arg(long, value_name = "FRAMES", value_parser = parse_frame_pacing)]
+    frame_pacing: Option<FramePacing>,
     /// The rate below which snapshot copies do not slow down, in bytes per second.
     #[arg(long, value_name = "SIZE", value_parser = parse_rate)]
     min_copy_rate: Option<u64>,
@@ -135,6 +140,15 @@ struct TuningOptions {
     /// Read and compact tables without the page cache, and evict each new table from it.
     #[arg(long)]
     direct_io: bool,
+}
+
+fn parse_frame_pacing(text: &str) -> anyhow::Result<FramePacing> {
+    match text {
+        "off" => Ok(FramePacing::Off),
+        "reads" => Ok(FramePacing::Reads),
+        "all" => Ok(FramePacing::All),
+        _ => bail!("expected `reads`, `all` or `off`"),
+    }
 }
 
 impl TuningOptions {
@@ -182,6 +196,7 @@ impl TuningOptions {
         }
         replication.min_copy_rate =
             self.min_copy_rate.unwrap_or(replication.min_copy_rate).min(replication.max_copy_rate);
+        replication.frame_pacing = self.frame_pacing.unwrap_or(replication.frame_pacing);
         if self.fixed_copy_rate {
             replication.copy_pacing = CopyPacing::Fixed;
         }
