@@ -59,4 +59,3 @@ pub struct LogPosition {
     /// The number of payload bytes in the batch that precede the position.
     payload_offset: u64,
 }
-pub mod trace;

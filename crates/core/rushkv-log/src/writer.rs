@@ -159,7 +159,6 @@ impl Log {
         self.pending.resize(HEADER_BYTES, 0);
         self.in_flight_bytes = payload_bytes;
         self.state = WriterState::Writing;
- crate::trace::record(20, host.read_clock().0, location.number, payload_bytes as u64);
         BatchWrite { location, next_segment, payload_bytes, buffer }.submit_write(host);
     }
 
@@ -201,7 +200,6 @@ impl Log {
         }
         result?;
         self.synced_batch = write.location.number;
- crate::trace::record(21, host.read_clock().0, write.location.number, 0);
         self.in_flight_bytes = 0;
         let confirmation_time =
             if write.payload_bytes == 0 { Instant::NEVER } else { host.read_clock() + CONFIRMATION_DELAY };

@@ -53,4 +53,3 @@ pub use storage::retained_log::RetainedLog;
 pub use storage::salvage::{DataModel, salvage_replicas};
 pub use storage::superseded::SUPERSEDED_MARKER;
 pub use version_audit::{find_newer_message, find_newer_record};
-pub use rushkv_log::trace;

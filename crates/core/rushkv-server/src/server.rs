@@ -591,7 +591,6 @@ impl Node for Server {
         self.monitor.begin_turn(self.now);
         self.arrival_clock.record_readings(self.now, host.read_wall_clock());
         self.replicator.run_timers(host);
- rushkv_replication::trace::record(4, host.read_clock().0, 0, 0);
         self.process_notifications(host);
         let has_due_fragments = self.append_fragments();
         // The request whose fragments are complete logs its last one before any other write runs.
@@ -615,9 +614,7 @@ impl Node for Server {
         let read_deadline = self.release_held_reads(host);
         self.request_round_trips();
         // Prepares leave before client replies, because a write waits for the slowest of its backups.
-        rushkv_replication::trace::record(5, host.read_clock().0, self.turn.request_count as u64, 0);
-let replication_deadline = self.replicator.flush_output(host);
- rushkv_replication::trace::record(6, host.read_clock().0, 0, 0);
+        let replication_deadline = self.replicator.flush_output(host);
         let has_late_notifications = self.process_notifications(host);
         let reader_deadline = self.advance_log_readers(host).min(self.advance_pubsub(host));
         self.start_long_requests();

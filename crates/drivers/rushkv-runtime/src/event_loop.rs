@@ -182,8 +182,6 @@ impl Host for RuntimeHost {
         // Prepares and probes must not wait behind one system call per client.
         if std::mem::take(&mut self.should_flush_peers_first) {
             self.peers.flush_connections(&mut self.counters);
- rushkv_log::trace::record(7, read_clock().0, 0, 0);
-
         }
         let started_at = (bytes.len() >= LARGE_OUTPUT_BYTES).then(read_clock);
         let written_bytes = self.clients.write_client(connection, bytes, &mut self.counters);
@@ -316,7 +314,7 @@ impl Driver {
         node: &mut N,
         describe_node: fn(&mut N, &mut Report),
     ) -> anyhow::Result<()> {
-        let mut node_deadline = Instant::ZERO; let (mut trace_at, mut spare) = (Instant::ZERO, vec![[1_u64; 4]; 3 << 20]);
+        let mut node_deadline = Instant::ZERO;
         system::request_time_slice(TIME_SLICE);
         self.loop_cpu.map(LoopCpu::pin_thread).transpose()?;
         if self.reserves_busy_cpu
@@ -329,39 +327,22 @@ impl Driver {
         loop {
             self.wait_for_events(node_deadline)?;
             let start_time = read_clock();
- rushkv_log::trace::record(0, read_clock().0, 0, 0);
-self.handle_messages(node, describe_node);
+            self.handle_messages(node, describe_node);
             self.serve_peers(node, start_time);
-            
- rushkv_log::trace::record(1, read_clock().0, 0, 0);
-let client_duration = self.serve_clients(node);
- rushkv_log::trace::record(2, read_clock().0, 0, 0);
-
+            let client_duration = self.serve_clients(node);
             if client_duration >= MIN_REPOLL_DURATION {
                 self.poll_sockets(Some(Duration::ZERO))?;
                 self.serve_peers(node, read_clock());
             }
             // A log write that finished meanwhile is acknowledged, and followed by the next, in this turn.
             self.handle_messages(node, describe_node);
-            
- rushkv_log::trace::record(3, read_clock().0, 0, 0);
-self.host.should_flush_peers_first = true;
+            self.host.should_flush_peers_first = true;
             node_deadline = node.finish_turn(&mut self.host);
             self.host.should_flush_peers_first = false;
             self.host.peers.flush_connections(&mut self.host.counters);
             self.host.clients.submit_transfers();
             node_deadline = node_deadline.min(self.host.scan_jobs.submit_reads());
             let duration = read_clock() - start_time;
- rushkv_log::trace::record(8, read_clock().0, 0, 0);
-
- if start_time >= trace_at { trace_at = start_time + Duration::from_millis(500);
-   let is_on = std::env::temp_dir().join("trace-on").exists();
-   rushkv_log::trace::RECORDS.with_borrow_mut(|records| if is_on && records.capacity() == 0 { *records = std::mem::take(&mut spare); records.clear() } else if !is_on && records.capacity() > 0 {
-     spare = std::mem::take(records);
-     let bytes = unsafe { std::slice::from_raw_parts(spare.as_ptr().cast::<u8>(), spare.len() * 32) };
-     std::fs::write(std::env::temp_dir().join(format!("records-{}", std::process::id())), bytes).ok();
-   });
- }
             let client_duration = client_duration + std::mem::take(&mut self.host.large_output_duration);
             self.client_share.record_turn(duration.saturating_sub(client_duration), CLIENT_TIME_PER_TURN);
             self.host.counters.record_turn(start_time, duration, node_deadline);

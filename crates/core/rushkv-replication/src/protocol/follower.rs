@@ -102,7 +102,6 @@ impl Follower {
             self.record_match(state, context, previous.version, commit_version);
             state.append_entry(context, epoch, payload);
             context.health.backup_write_count += 1;
- if entry.version.0 % 8 == 0 { rushkv_log::trace::record(11, context.clock.now.0, state.partition.0.into(), entry.version.0); }
         }
         self.record_match(state, context, entry.version, commit_version);
         if is_duplicate && entry.version <= state.durable_version {

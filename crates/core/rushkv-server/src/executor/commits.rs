@@ -210,7 +210,6 @@ impl Server {
         {
             if matches!(reply.dependency, Dependency::OwnEntry(_)) {
                 self.monitor.commit_latency.record_duration(self.now - reply.executed_at);
- let v = reply.dependency.get_version().0; if v % 8 == 0 { for (tag, time) in [(9, reply.received_at), (10, reply.executed_at), (12, self.now)] { rushkv_replication::trace::record(tag, time.0, partition.0.into(), v); } }
             }
             self.finish_reply(host, partition, &reply, WriteOutcome::Committed);
         }
