@@ -32,7 +32,7 @@ pub enum DelayCause {
     EventLoop,
     /// The server handled no input.
     Pause,
-    /// Its partition had no primary with a lease.
+    /// Its partition had no primary, or the backups had not yet confirmed that primary or its clock.
     Reconfiguration,
     /// Its log entry, or one that it depends on, was not yet synced on every member.
     Commit,
@@ -67,7 +67,7 @@ impl DelayCause {
         match self {
             Self::EventLoop => ("event_loop", "busy event loop"),
             Self::Pause => ("pause", "server paused"),
-            Self::Reconfiguration => ("reconfiguration", "waiting for a primary or its lease"),
+            Self::Reconfiguration => ("reconfiguration", "waiting for a primary, or for its backups to confirm it"),
             Self::Commit => ("commit", "waiting for every member to sync the write"),
             Self::DiskRead => ("disk_read", "reading from disk after a cache miss"),
             Self::Backpressure => ("backpressure", "write backpressure"),

@@ -66,6 +66,9 @@ pub struct Measurement {
     /// Reads, then writes.
     pub(super) totals: [RequestTotals; 2],
     pub(super) timeline: Vec<Interval>,
+    /// The first 30,000 outages of 100 ms or more of each recorder. They show which partitions a fault has stopped.
+    #[serde(default)]
+    pub(super) long_outages: Vec<Outage>,
     /// The successful reads and writes of each server.
     pub(super) server_counts: BTreeMap<String, [u64; 2]>,
 }
@@ -147,6 +150,9 @@ impl Measurement {
                 totals.longest_outage.start_s += offset_ms as f64 / 1000.0;
             }
         }
+        let shift_outage =
+            |outage: Outage| Outage { start_s: outage.start_s + offset_ms as f64 / 1000.0, ..outage };
+        self.long_outages.extend(other.long_outages.into_iter().map(shift_outage));
         for (server, [read_count, write_count]) in other.server_counts {
             let counts = self.server_counts.entry(server).or_default();
             *counts = [counts[0] + read_count, counts[1] + write_count];

@@ -15,6 +15,9 @@ pub const FAILURE_LATENCY: Duration = Duration::from_secs(10);
 
 const MIN_INTERVAL_MS: u64 = 50;
 const MAX_INTERVAL_COUNT: u64 = 600;
+/// The bounds of [`Measurement::long_outages`].
+const LONG_OUTAGE: Duration = Duration::from_millis(100);
+const MAX_LONG_OUTAGE_COUNT: usize = 30_000;
 
 /// What a [`Recorder`] needs to know about a request.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -113,13 +116,17 @@ impl Recorder {
             let longest_us = &mut interval.longest_outages_us[kind_index];
             *longest_us = (outage.as_micros() as u64).max(*longest_us);
         }
+        let describe_outage = || Outage {
+            duration_ms: outage.as_micros() as f64 / 1e3,
+            start_s: (state.waiting_since - self.start).as_millis() as f64 / 1e3,
+            partition: label.partition,
+        };
         if outage > self.longest_outages[kind_index] {
             self.longest_outages[kind_index] = outage;
-            totals.longest_outage = Outage {
-                duration_ms: outage.as_micros() as f64 / 1e3,
-                start_s: (state.waiting_since - self.start).as_millis() as f64 / 1e3,
-                partition: label.partition,
-            };
+            totals.longest_outage = describe_outage();
+        }
+        if outage >= LONG_OUTAGE && self.measurement.long_outages.len() < MAX_LONG_OUTAGE_COUNT {
+            self.measurement.long_outages.push(describe_outage());
         }
         state.longest_outage = state.longest_outage.max(outage);
         state.waiting_count -= 1;

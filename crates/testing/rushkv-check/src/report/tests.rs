@@ -36,6 +36,13 @@ fn outage_excludes_idle_time_and_survives_reordered_replies() {
 }
 
 #[test]
+fn only_long_outages_are_listed() {
+    let measurement = measure_reads(&[(1000, 1099, true), (5000, 5100, true)]);
+    let expected = Outage { duration_ms: 100.0, start_s: 4.0, partition: PartitionId(1) };
+    assert_eq!(measurement.long_outages, [expected]);
+}
+
+#[test]
 fn fast_failures_count_as_slow_and_extend_the_outage() {
     let reads = measure_reads(&[(2000, 2001, false), (2500, 2501, false), (3000, 3001, true)])
         .compute_summary()

@@ -5,6 +5,7 @@
 
 mod reconfigurations;
 mod timing;
+mod wait_totals;
 
 use rushkv_commands::{find_command, get_commands};
 use rushkv_metrics::history::{DelayCause, FINE_STEP_MS, HistoryRecorder, Interval};
@@ -16,6 +17,7 @@ use rushkv_types::{Duration, Instant, PartitionId};
 
 use self::reconfigurations::Reconfigurations;
 pub(crate) use self::timing::RequestTiming;
+use self::wait_totals::WaitTotals;
 use crate::Server;
 use crate::executor::execution::Submission;
 use crate::executor::request::{Destination, Operation, Origin};
@@ -43,6 +45,7 @@ pub(crate) struct Monitor {
     answered_requests: Vec<RequestTiming>,
     latencies: RequestHistograms,
     slow_counts: [u64; DelayCause::ALL.len()],
+    wait_totals: WaitTotals,
     pause_detector: PauseDetector,
     latest_pause: Pause,
     /// The start of the last of the consecutive pauses that `latest_pause` combines.
@@ -78,6 +81,7 @@ impl Default for Monitor {
                 get_commands().get(index).map_or("batch", |spec| spec.name)
             }),
             slow_counts: Default::default(),
+            wait_totals: WaitTotals::default(),
             pause_detector: PauseDetector::default(),
             latest_pause: Pause::default(),
             last_pause_started_at: Instant::ZERO,
@@ -166,6 +170,7 @@ impl Monitor {
         for timing in self.answered_requests.drain(..) {
             let latency = now - timing.arrived_at;
             self.latencies.record_request(timing.command_index.into(), timing.kind, latency);
+            self.wait_totals.record_request(&timing, now);
             if latency > LATENCY_TARGET {
                 let cause = timing.find_cause(self.latest_pause, now);
                 self.slow_counts[cause as usize] += 1;
@@ -266,7 +271,9 @@ impl Server {
         self.clients.scheduler.accounts.describe_users(report);
         self.monitor.reconfigurations.describe_outages(report);
         let (statistics, slow_counts) = (self.get_statistics(), self.monitor.slow_counts);
+        let wait_totals = self.monitor.wait_totals;
         report.defer_metrics(move |report| {
+            wait_totals.describe_waits(report);
             for metric in statistics.list_metrics() {
                 match metric.is_counter {
                     true => report.add_counter(metric.name, metric.help, metric.value),

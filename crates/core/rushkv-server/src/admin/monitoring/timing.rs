@@ -44,13 +44,25 @@ impl RequestTiming {
     }
 
     #[inline]
-    fn change_cause(&mut self, cause: DelayCause, now: Instant) {
+    pub(super) fn change_cause(&mut self, cause: DelayCause, now: Instant) {
         let offset_us = u32::try_from(now.0.saturating_sub(self.arrived_at.0) / 1000).unwrap_or(u32::MAX);
         let duration_us = offset_us.saturating_sub(self.cause_offset_us);
         if duration_us > self.longest_duration_us {
             (self.longest_cause, self.longest_duration_us) = (self.cause, duration_us);
         }
         (self.cause, self.cause_offset_us) = (cause, offset_us);
+    }
+
+    /// Divides the time until the reply at `now` into the last wait, the longest earlier one, and the remainder.
+    #[inline]
+    pub(super) fn divide_latency(&self, now: Instant) -> [(DelayCause, u64); 3] {
+        let latency_us = now.0.saturating_sub(self.arrived_at.0) / 1000;
+        let (offset_us, longest_us) = (u64::from(self.cause_offset_us), u64::from(self.longest_duration_us));
+        [
+            (self.cause, latency_us.saturating_sub(offset_us)),
+            (self.longest_cause, longest_us),
+            (DelayCause::EventLoop, offset_us.saturating_sub(longest_us)),
+        ]
     }
 
     /// Returns the cause of the longest wait of a request that is answered at `now`. `pause` is the server's latest.
