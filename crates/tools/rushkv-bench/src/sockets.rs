@@ -10,6 +10,7 @@ use mio::net::TcpStream;
 use mio::{Events, Poll, Token};
 use rushkv_client::{Transport, get_server_name};
 use rushkv_runtime::{ReadBuffers, Stream};
+use rushkv_system::AcknowledgementDelay;
 use rushkv_types::driver::ConnectionId;
 
 const READ_BUFFER_BYTES: usize = 64 << 10;
@@ -31,7 +32,7 @@ pub struct Sockets {
     poll: Poll,
     events: Events,
     tls: Option<Arc<rustls::ClientConfig>>,
-    sockets: HashMap<ConnectionId, Stream>,
+    sockets: HashMap<ConnectionId, (Stream, AcknowledgementDelay)>,
     /// Failures that the next poll reports.
     failures: Vec<(ConnectionId, io::Error)>,
     read_buffers: ReadBuffers,
@@ -64,7 +65,7 @@ impl Sockets {
         }
         for event in &self.events {
             let connection = event.token().0 as ConnectionId;
-            let Some(socket) = self.sockets.get_mut(&connection) else { continue };
+            let Some((socket, _)) = self.sockets.get_mut(&connection) else { continue };
             socket.record_event(event);
             let mut result = socket.flush_tls();
             while result.is_ok() && socket.is_readable() {
@@ -106,13 +107,14 @@ impl Sockets {
 impl Transport for Sockets {
     fn open_connection(&mut self, connection: ConnectionId, address: &str) {
         match self.connect_socket(connection, address) {
-            Ok(socket) => drop(self.sockets.insert(connection, socket)),
+            Ok(socket) => drop(self.sockets.insert(connection, (socket, AcknowledgementDelay::default()))),
             Err(error) => self.failures.push((connection, error)),
         }
     }
 
     fn write_connection(&mut self, connection: ConnectionId, bytes: &[u8]) -> usize {
-        let Some(socket) = self.sockets.get_mut(&connection) else { return 0 };
+        let Some((socket, delay)) = self.sockets.get_mut(&connection) else { return 0 };
+        delay.record_write(socket.get_socket());
         socket.write_bytes(bytes).unwrap_or_else(|error| {
             self.failures.push((connection, error));
             0

@@ -13,6 +13,7 @@ use rustls::pki_types::{CertificateDer, ServerName};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
 
+use super::socket::ClientSocket;
 use crate::{ClientSettings, ClusterPin, Credentials};
 
 /// Limits the first resolution of a name, and the attempt to connect to each of its addresses.
@@ -147,7 +148,7 @@ impl ClientConfig {
                 TcpStream::from_std(stream)?
             }
         };
-        stream.set_nodelay(true)?;
+        let stream = ClientSocket::new(stream)?;
         let Some(tls) = self.tls.clone() else { return Ok(Box::new(stream)) };
         Ok(Box::new(tokio_rustls::TlsConnector::from(tls).connect(get_server_name(), stream).await?))
     }

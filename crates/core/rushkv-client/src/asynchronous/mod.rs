@@ -8,6 +8,7 @@ mod discovery;
 mod driver;
 mod feed;
 mod race;
+mod socket;
 mod waiting;
 
 pub use client::{BatchSender, Client, PendingCall, RawResponse};
