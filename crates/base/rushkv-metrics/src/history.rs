@@ -67,7 +67,9 @@ impl DelayCause {
         match self {
             Self::EventLoop => ("event_loop", "busy event loop"),
             Self::Pause => ("pause", "server paused"),
-            Self::Reconfiguration => ("reconfiguration", "waiting for a primary, or for its backups to confirm it"),
+            Self::Reconfiguration => {
+                ("reconfiguration", "waiting for a primary, or for its backups to confirm it")
+            }
             Self::Commit => ("commit", "waiting for every member to sync the write"),
             Self::DiskRead => ("disk_read", "reading from disk after a cache miss"),
             Self::Backpressure => ("backpressure", "write backpressure"),
