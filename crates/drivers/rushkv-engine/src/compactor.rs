@@ -2,6 +2,7 @@
 
 use std::collections::HashSet;
 use std::io;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Condvar, Mutex, MutexGuard};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
@@ -15,6 +16,7 @@ use super::debt::TreeShape;
 use super::garbage::{GarbageLedger, WriteGarbage};
 use super::garbage_file::write_estimates;
 use super::manifest::ManifestMarker;
+use super::merge_service::{MergeContext, run_with_context};
 use super::pacing::Pacer;
 use super::picker::{Compaction, MAX_BACKLOG_RUNS, MAX_RUNS, MIN_GARBAGE_BYTES, Picker, PickerLimits};
 use super::reclaim::TableReclaimer;
@@ -70,7 +72,6 @@ struct State {
     resumes_at: Option<Instant>,
     /// An idle server has reached its limit of garbage, and now collects down to a [`GARBAGE_DIVISOR`]th of that.
     is_purging: bool,
-    is_stopping: bool,
 }
 
 impl State {
@@ -94,6 +95,8 @@ struct Tree {
     marker: Arc<Mutex<ManifestMarker>>,
     state: Mutex<State>,
     work_signal: Condvar,
+    /// It is set under the lock of `state`.
+    is_stopping: Arc<AtomicBool>,
 }
 
 /// Owns the threads. It must be dropped before the database.
@@ -115,18 +118,20 @@ impl Compactor {
         let boundaries = Boundaries::from_tables(&tables);
         let garbage = GarbageLedger::estimate_from_tables(database, &tables, &boundaries);
         let (jobs, resumes_at) = (Vec::new(), None);
-        let state = Mutex::new(State {
-            tables,
-            boundaries,
-            garbage,
-            jobs,
-            resumes_at,
-            is_purging: false,
-            is_stopping: false,
+        let state = Mutex::new(State { tables, boundaries, garbage, jobs, resumes_at, is_purging: false });
+        let (reclaimer, work_signal, is_stopping) =
+            (TableReclaimer::start()?, Condvar::new(), Arc::default());
+        let tree = Arc::new(Tree {
+            database,
+            settings,
+            pacer,
+            reclaimer,
+            reader,
+            marker,
+            state,
+            work_signal,
+            is_stopping,
         });
-        let (reclaimer, work_signal) = (TableReclaimer::start()?, Condvar::new());
-        let tree =
-            Arc::new(Tree { database, settings, pacer, reclaimer, reader, marker, state, work_signal });
         tree.refresh_state(&mut lock_mutex(&tree.state));
         let mut compactor = Self { tree, threads: Vec::new() };
         for index in 0..thread_count {
@@ -184,7 +189,9 @@ impl Compactor {
 
 impl Drop for Compactor {
     fn drop(&mut self) {
-        lock_mutex(&self.tree.state).is_stopping = true;
+        let state = lock_mutex(&self.tree.state);
+        self.tree.is_stopping.store(true, Ordering::Relaxed);
+        drop(state);
         self.tree.work_signal.notify_all();
         self.tree.database.cancel_all_background_work(false);
         self.threads.drain(..).for_each(|thread| thread.join().expect("a compaction does not panic"));
@@ -206,6 +213,10 @@ fn list_tables(database: &DB, jobs: &[Arc<Job>]) -> Result<Vec<Table>, rust_rock
 }
 
 impl Tree {
+    fn is_stopping(&self) -> bool {
+        self.is_stopping.load(Ordering::Relaxed)
+    }
+
     fn refresh_state(&self, state: &mut State) {
         match list_tables(self.database, &state.jobs) {
             Ok(tables) => state.tables = tables,
@@ -327,8 +338,17 @@ impl Tree {
         let mut options = CompactionOptions::default();
         options.set_output_file_size_limit(*table_bytes);
         let inputs = self.reclaimer.open_tables(self.database.path(), &compaction.input_names);
-        let result =
-            self.database.compact_files(&options, &compaction.input_names, compaction.output_level as i32)?;
+        let context = MergeContext {
+            database: self.database,
+            pacer: self.pacer.clone(),
+            boundaries: lock_mutex(&self.state).boundaries.clone(),
+            table_bytes: *table_bytes,
+            uses_direct_io: self.settings.uses_direct_io,
+            is_cancelled: self.is_stopping.clone(),
+        };
+        let result = run_with_context(context, || {
+            self.database.compact_files(&options, &compaction.input_names, compaction.output_level as i32)
+        })?;
         self.reader.refresh_tables();
         self.reclaimer.reclaim_tables(inputs);
         // The inputs are gone, so a start without this compaction's record would delete the only copy of their data.
@@ -340,7 +360,7 @@ impl Tree {
 
     fn finish_job(&self, job: &Arc<Job>, result: Result<u64, rust_rocksdb::Error>) -> MutexGuard<'_, State> {
         // A compaction that ran out of space stops all writes and compactions until this call.
-        if result.is_err() && !lock_mutex(&self.state).is_stopping {
+        if result.is_err() && !self.is_stopping() {
             self.database.resume().ok();
         }
         let mut state = lock_mutex(&self.state);
@@ -372,7 +392,7 @@ impl Tree {
                 index.inspect(|&index| state.garbage.restore_bytes(index, garbage_bytes));
                 // RocksDB may add inputs, which can be busy.
                 let is_conflict = error.kind() == ErrorKind::Aborted;
-                if !is_conflict && !state.is_stopping {
+                if !is_conflict && !self.is_stopping() {
                     tracing::warn!(%error, input_bytes, "a compaction failed");
                 }
                 state.resumes_at =
@@ -388,7 +408,7 @@ impl Tree {
     fn run_worker(&self, idle_timeout: Duration) {
         lower_thread_priority(NICE_INCREMENT);
         let mut state = lock_mutex(&self.state);
-        while !state.is_stopping {
+        while !self.is_stopping() {
             state = match self.start_job(&mut state) {
                 Some(job) => {
                     drop(state);

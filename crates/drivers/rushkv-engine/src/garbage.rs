@@ -130,10 +130,12 @@ impl WriteGarbage {
         batch: &WriteBatch,
         are_writers_held: &dyn Fn() -> bool,
     ) {
-        for (index, range) in
-            batch.get_deleted_ranges().iter().flat_map(|range| self.boundaries.split_range(range))
-        {
-            self.shard_bytes[index] += engine.estimate_size(&range.start, &range.end);
+        for range in batch.get_deleted_ranges() {
+            for (index, mut part) in self.boundaries.split_range(range) {
+                // The write also deletes the boundary at the end of a part.
+                part.end.extend((part.end != range.end).then_some(0));
+                self.shard_bytes[index] += engine.estimate_size(&part.start, &part.end);
+            }
         }
         for (budget, is_put) in self.searches.iter_mut().zip([false, true]) {
             let operations = batch.iter_operations().filter(|(_, value)| value.is_some() == is_put);

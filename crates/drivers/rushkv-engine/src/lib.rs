@@ -7,6 +7,7 @@ mod descriptors;
 mod garbage;
 mod garbage_file;
 mod manifest;
+mod merge_service;
 mod metrics;
 mod pacing;
 mod picker;
@@ -16,6 +17,7 @@ mod salvage;
 mod shallow_levels;
 mod shards;
 mod table_check;
+mod table_file;
 mod table_writer;
 mod tables;
 #[cfg(test)]
@@ -24,7 +26,6 @@ mod write;
 
 use std::collections::BTreeMap;
 use std::path::Path;
-use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::{fs, io};
 
@@ -42,9 +43,10 @@ pub use self::salvage::remove_lost_tables;
 use self::shards::Boundaries;
 use self::table_check::TableMonitor;
 pub use self::table_check::record_quarantine;
-use self::table_writer::{MAX_BUFFERED_BYTES, TableOutput, WRITEBACK_BYTES};
+use self::table_file::{MAX_DIRECT_WRITE_BYTES, WRITEBACK_BYTES};
+use self::table_writer::{TableOutput, remove_staging_files};
 pub use self::tables::TableFuzzer;
-use self::tables::TableReader;
+use self::tables::{TableOrigin, TableReader};
 
 /// [`Engine::scan_until_deletions`] skips this many entries in a row, which takes about a millisecond.
 const MAX_SKIPPED_ENTRIES: u64 = 4_096;
@@ -74,12 +76,7 @@ pub struct RocksEngine {
     marker: Arc<Mutex<ManifestMarker>>,
     tables: Arc<TableReader>,
     pacer: Pacer,
-    /// The formats of the tables that are written by checkpoints and by imports.
-    checkpoint_options: Options,
-    import_options: Options,
     uses_direct_io: bool,
-    /// Gives each table its own file name.
-    staging_file_count: AtomicU64,
 }
 
 #[derive(Default)]
@@ -99,12 +96,12 @@ impl RocksEngine {
         let mut marker = ManifestMarker::open(path).map_err(convert_io_error)?;
         damage::check_current_file(path)?;
         marker.recover_manifest()?;
-        let import_options = build_options(settings);
+        let options = build_options(settings);
         let tables = Arc::new(TableReader::new(settings.metadata_bytes, settings.uses_direct_io));
         let pacer = Pacer::new();
         let database =
-            Box::new(shallow_levels::open_database(path, &import_options, &pacer).map_err(convert_error)?);
-        write::remove_staging_files(path).map_err(convert_io_error)?;
+            Box::new(shallow_levels::open_database(path, &options, &pacer).map_err(convert_error)?);
+        remove_staging_files(path).map_err(convert_io_error)?;
         marker.record_commits(&database)?;
         let mut engine = Self {
             table_monitor: None,
@@ -114,10 +111,7 @@ impl RocksEngine {
             marker: Arc::new(Mutex::new(marker)),
             tables,
             pacer,
-            checkpoint_options: read::build_checkpoint_options(),
-            import_options,
             uses_direct_io: settings.uses_direct_io,
-            staging_file_count: AtomicU64::new(0),
         };
         engine.table_monitor = TableMonitor::start(engine.borrow_database())?;
         engine.tables.set_database(Some(engine.borrow_database()));
@@ -173,7 +167,7 @@ impl Engine for RocksEngine {
     fn write_parts(&self, parts: PartSource<'_>) -> StorageResult<()> {
         let direct_write_bytes = self.uses_direct_io.then_some(WRITEBACK_BYTES);
         let pacing = Some(WritePacing::start(&self.pacer));
-        let options = &self.checkpoint_options;
+        let origin = TableOrigin::Checkpoint;
         let WriteLayout { boundaries, table_bytes } = self.get_compactor().get_layout();
         let mut garbage = WriteGarbage::new(boundaries.clone());
         let (boundaries, table_bytes) =
@@ -185,7 +179,7 @@ impl Engine for RocksEngine {
             })
         };
         let output =
-            TableOutput { options, direct_write_bytes, max_rate: None, pacing, boundaries, table_bytes };
+            TableOutput { origin, direct_write_bytes, max_rate: None, pacing, boundaries, table_bytes };
         self.ingest_tables(&mut measured_parts, output)?;
         self.get_compactor().record_write(Some(garbage));
         Ok(())
@@ -193,14 +187,15 @@ impl Engine for RocksEngine {
 
     fn import_parts(&self, parts: PartSource<'_>, max_rate: Option<u64>) -> StorageResult<()> {
         // The data of a new backup must not displace that of the primaries from the page cache.
-        let direct_write_bytes = Some(if max_rate.is_some() { WRITEBACK_BYTES } else { MAX_BUFFERED_BYTES });
+        let direct_write_bytes =
+            Some(if max_rate.is_some() { WRITEBACK_BYTES } else { MAX_DIRECT_WRITE_BYTES });
         // An import usually enters the last level, and then adds no debt.
         let max_write_rate = self.pacer.lock_state().debt.get_max_write_rate() as u64;
-        let (options, max_rate) = (&self.import_options, max_rate.map(|rate| rate.min(max_write_rate)));
+        let (origin, max_rate) = (TableOrigin::Import, max_rate.map(|rate| rate.min(max_write_rate)));
         let (boundaries, table_bytes) = (self.get_compactor().get_layout().boundaries, u64::MAX);
         self.ingest_tables(
             parts,
-            TableOutput { options, direct_write_bytes, max_rate, pacing: None, boundaries, table_bytes },
+            TableOutput { origin, direct_write_bytes, max_rate, pacing: None, boundaries, table_bytes },
         )?;
         self.get_compactor().record_write(None);
         Ok(())

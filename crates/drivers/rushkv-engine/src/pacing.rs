@@ -117,8 +117,8 @@ impl Drop for WritePacing<'_> {
     }
 }
 
-/// A compaction filter that keeps every entry. It is the only code of ours that RocksDB runs throughout a compaction,
-/// and it exists only while its thread does not hold the mutex of the database.
+/// Limits the rate and the priority of one compaction. It exists only while its thread does not hold the mutex of the
+/// database. In a compaction that RocksDB runs itself, it is a filter that keeps every entry.
 pub(super) struct CompactionPacing {
     pacer: Pacer,
     uncharged_bytes: u64,
@@ -129,7 +129,7 @@ impl CompactionFilterFactory for Pacer {
     type Filter = CompactionPacing;
 
     fn create(&mut self, _: CompactionFilterContext) -> CompactionPacing {
-        CompactionPacing { pacer: self.clone(), uncharged_bytes: 0, priority: None }
+        CompactionPacing::new(self.clone())
     }
 
     fn name(&self) -> &CStr {
@@ -138,6 +138,19 @@ impl CompactionFilterFactory for Pacer {
 }
 
 impl CompactionPacing {
+    pub fn new(pacer: Pacer) -> Self {
+        Self { pacer, uncharged_bytes: 0, priority: None }
+    }
+
+    /// Records an entry of `byte_count` bytes, and sleeps if that exceeds the rate.
+    #[inline]
+    pub fn record_input(&mut self, byte_count: usize) {
+        self.uncharged_bytes += byte_count as u64;
+        if self.uncharged_bytes >= STEP_BYTES {
+            self.charge_progress();
+        }
+    }
+
     fn charge_progress(&mut self) {
         let byte_count = std::mem::take(&mut self.uncharged_bytes);
         let mut state = self.pacer.lock_state();
@@ -153,10 +166,7 @@ impl CompactionPacing {
 impl CompactionFilter for CompactionPacing {
     #[inline]
     fn filter(&mut self, _level: u32, key: &[u8], value: &[u8]) -> Decision {
-        self.uncharged_bytes += (key.len() + value.len()) as u64;
-        if self.uncharged_bytes >= STEP_BYTES {
-            self.charge_progress();
-        }
+        self.record_input(key.len() + value.len());
         Decision::Keep
     }
 

@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use rushkv_types::storage::{OBJECT_PREFIX_BYTES, Scan, SnapshotId, StorageError, StorageResult};
 use rust_rocksdb::{
-    BlockBasedIndexType, BlockBasedOptions, Cache, DB, DBCompressionType, ErrorKind, Options, Range,
-    ReadOptions, SliceTransform, Snapshot,
+    BlockBasedIndexType, BlockBasedOptions, Cache, DB, ErrorKind, Options, Range, ReadOptions,
+    SliceTransform, Snapshot,
 };
 
 use super::descriptors::DescriptorLimits;
@@ -77,30 +77,13 @@ pub(super) fn estimate_size(database: &DB, start: &[u8], end: &[u8]) -> u64 {
     database.get_approximate_sizes(&[Range::new(start, end)]).map_or(0, |sizes| sizes.iter().sum())
 }
 
-fn build_table_format() -> BlockBasedOptions {
+pub(super) fn set_read_options(options: &mut Options, settings: EngineSettings) {
+    // This is the format of the compactions that RocksDB runs itself.
     let mut table = BlockBasedOptions::default();
     table.set_format_version(FORMAT_VERSION as i32);
     table.set_block_size(BLOCK_BYTES);
-    // The filters have one entry per object, not per element. Level 0 alone has several to consult per load.
     table.set_bloom_filter(16.0, false);
     table.set_whole_key_filtering(false);
-    table
-}
-
-/// Returns the format of a checkpoint. Every load consults the filter of each recent one, and a filter without partitions
-/// needs no search for one.
-pub(super) fn build_checkpoint_options() -> Options {
-    let mut table = build_table_format();
-    table.disable_cache();
-    let mut options = Options::default();
-    options.set_prefix_extractor(SliceTransform::create_fixed_prefix(OBJECT_PREFIX_BYTES));
-    options.set_compression_type(DBCompressionType::None);
-    options.set_block_based_table_factory(&table);
-    options
-}
-
-pub(super) fn set_read_options(options: &mut Options, settings: EngineSettings) {
-    let mut table = build_table_format();
     // This cache has no locks, which a preempted background thread could hold.
     table.set_block_cache(&Cache::new_hyper_clock_cache(settings.block_cache_bytes, 0));
     // Partitioned indexes and filters keep a cache miss small when the data is much larger than the memory.

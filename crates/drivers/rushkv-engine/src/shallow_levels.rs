@@ -1,20 +1,22 @@
 //! Opens the database, and moves the tables of release 0.1.1 out of its seven levels.
 //!
 //! New runs need empty levels above the old ones. RocksDB moves a table without rewriting it only if the database has
-//! no compaction filter, so that takes a separate open.
+//! no compaction filter and no service, so that takes a separate open.
 
 use std::collections::BTreeMap;
 use std::path::Path;
 
 use rust_rocksdb::{CompactionOptions, DB, Error, Options};
 
+use super::merge_service::MergeService;
 use super::pacing::Pacer;
 use super::shards::{LEVEL_COUNT, MAX_SHALLOW_LEVEL};
 
-/// Opens the database at `path` with `options`, and with `pacer` as its compaction filter.
+/// Opens the database at `path` with `options`, with `pacer` as its compaction filter, and with our compaction service.
 pub(super) fn open_database(path: &Path, options: &Options, pacer: &Pacer) -> Result<DB, Error> {
     let mut paced_options = options.clone();
     paced_options.set_compaction_filter_factory(pacer.clone());
+    paced_options.set_compaction_service(MergeService);
     let database = DB::open(&paced_options, path)?;
     let moves = list_moves(&database)?;
     if moves.is_empty() {

@@ -1,32 +1,24 @@
-//! Writes the table files of one atomic write. Several threads may do so at once.
-//!
-//! RocksDB's writer evicts its file from the page cache, and the C API cannot turn that off. Every load after a
-//! failover, and every compaction, would then read the newest data from the device. So it writes into a file in
-//! memory, whose contents move to the real file piece by piece. A table that need not be cached is written with
-//! direct I/O instead, which saves two copies of each byte. See `journal/copy-pipeline.md`.
+//! Divides the sorted operations of one write or compaction among table files. Several threads may do so at once.
 
-use std::fs::File;
-use std::io::{self, Read};
+use std::fs::{self, File};
 use std::ops::Range;
-use std::os::fd::AsRawFd;
 use std::path::{Path, PathBuf};
-use std::thread;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
+use std::{io, thread};
 
 use rushkv_types::storage::{PartSource, StorageResult, WriteBatch};
-use rust_rocksdb::{EnvOptions, Options, SstFileWriter};
-use rustix::fs::{FallocateFlags, MemfdFlags, fallocate, memfd_create};
 
+use super::convert_io_error;
 use super::descriptors::DescriptorLimits;
 use super::pacing::WritePacing;
 use super::shards::Boundaries;
-use super::{convert_error, convert_io_error};
+use super::table_file::TableFile;
+use super::tables::{TableBuilder, TableOrigin, TableSummary};
 
-/// The size of one write to the device. A sync of the log may have to wait behind it.
-pub(super) const WRITEBACK_BYTES: u64 = 256 << 10;
-/// The default limit of the buffer of RocksDB's writer. Direct writes of this size have twice the throughput of those
-/// of [`WRITEBACK_BYTES`].
-pub(super) const MAX_BUFFERED_BYTES: u64 = 1 << 20;
+/// The names of tables before RocksDB takes them. It ignores files whose names it does not recognize. Only
+/// earlier versions write the second.
+const STAGING_FILE_PREFIXES: [&str; 2] = ["import.", "batch.staging"];
 /// A table ends once its index has this size, because the writer keeps that in memory. An index has one key per block,
 /// so with keys of tens of kilobytes it is as large as the data.
 const MAX_INDEX_BYTES: usize = 16 << 20;
@@ -34,10 +26,57 @@ const MAX_INDEX_BYTES: usize = 16 << 20;
 /// is this many times as large as its last key.
 const MIN_TABLE_KEY_RATIO: u64 = 256;
 
+/// Gives each table its own file name.
+static STAGING_FILE_COUNT: AtomicU64 = AtomicU64::new(0);
+
+/// The paths of new tables. The drop removes the files that RocksDB has not taken.
+pub(super) struct StagingFiles {
+    directory: PathBuf,
+    paths: Vec<PathBuf>,
+}
+
+impl StagingFiles {
+    pub fn new(directory: &Path) -> Self {
+        Self { directory: directory.to_owned(), paths: Vec::new() }
+    }
+
+    pub fn get_directory(&self) -> &Path {
+        &self.directory
+    }
+
+    pub fn get_paths(&self) -> &[PathBuf] {
+        &self.paths
+    }
+
+    fn create_path(&mut self) -> &Path {
+        let index = STAGING_FILE_COUNT.fetch_add(1, Ordering::Relaxed);
+        self.paths.push_mut(self.directory.join(format!("{}{index}", STAGING_FILE_PREFIXES[0])))
+    }
+}
+
+impl Drop for StagingFiles {
+    fn drop(&mut self) {
+        // The next start removes a file that remains.
+        self.paths.iter().for_each(|path| _ = fs::remove_file(path));
+    }
+}
+
+/// Removes the files of writes that a crash interrupted. One may be a hard link to a live table, so it must not
+/// be written again.
+pub(super) fn remove_staging_files(directory: &Path) -> io::Result<()> {
+    for entry in fs::read_dir(directory)? {
+        let entry = entry?;
+        if STAGING_FILE_PREFIXES.iter().any(|prefix| entry.file_name().to_string_lossy().starts_with(prefix))
+        {
+            fs::remove_file(entry.path())?;
+        }
+    }
+    Ok(())
+}
+
 /// How a table reaches the device.
 pub(super) struct TableOutput<'a> {
-    /// The format of the table.
-    pub options: &'a Options,
+    pub origin: TableOrigin,
     /// The size of each direct write, or `None` to keep the table in the page cache.
     pub direct_write_bytes: Option<u64>,
     /// The limit in bytes per second.
@@ -49,86 +88,72 @@ pub(super) struct TableOutput<'a> {
     pub table_bytes: u64,
 }
 
-/// Divides a write among the shards.
-struct ShardWriter<'a, 'b> {
+/// Divides operations among the shards.
+pub(super) struct ShardWriter<'a, 'b> {
     output: TableOutput<'a>,
-    direct_options: Option<&'a EnvOptions>,
-    create_path: &'b mut dyn FnMut() -> PathBuf,
+    files: &'b mut StagingFiles,
     shard_index: usize,
     /// The table of that shard, once it has an operation.
-    table: Option<TableWriter<'a>>,
+    table: Option<TableBuilder>,
     /// The deleted ranges of each shard that no finished table holds, and whether its boundary must be deleted too.
     deletions: Vec<(Vec<Range<Vec<u8>>>, bool)>,
     /// The last key of the latest table that ended because of its size.
     split_key: Option<Vec<u8>>,
+    /// The finished tables. Only a compaction needs them.
+    summaries: Vec<TableSummary>,
     finished_bytes: u64,
     unsynced_files: Vec<File>,
     max_unsynced_files: usize,
 }
 
-struct TableWriter<'a> {
-    writer: SstFileWriter<'a>,
-    /// `None` if `writer` has opened the real file.
-    mover: Option<PieceMover>,
-    data_bytes: u64,
-    index_bytes: usize,
-}
-
-struct PieceMover {
-    memory_file: File,
-    file: File,
-    moved_bytes: u64,
-}
-
-/// Writes `parts` as durable tables, none of them empty, at the paths that `create_path` returns.
+/// Writes `parts` as durable tables, none of them empty.
 pub(super) fn write_tables(
-    create_path: &mut dyn FnMut() -> PathBuf,
+    files: &mut StagingFiles,
     parts: PartSource<'_>,
     output: TableOutput<'_>,
 ) -> StorageResult<()> {
-    let direct_options = output.direct_write_bytes.map(|byte_count| {
-        let mut direct_options = EnvOptions::default();
-        direct_options.set_use_direct_writes(true);
-        direct_options.set_writable_file_max_buffer_size(byte_count as usize);
-        direct_options
-    });
-    let (max_rate, shard_count) = (output.max_rate, output.boundaries.0.len() + 1);
-    let mut writer = ShardWriter {
-        output,
-        direct_options: direct_options.as_ref(),
-        create_path,
-        shard_index: 0,
-        table: None,
-        deletions: vec![Default::default(); shard_count],
-        split_key: None,
-        finished_bytes: 0,
-        unsynced_files: Vec::new(),
-        max_unsynced_files: DescriptorLimits::from_file_limit().unsynced_count,
-    };
-    let mut next_part_time = Instant::now();
+    let (max_rate, mut next_part_time) = (output.max_rate, Instant::now());
+    let mut writer = ShardWriter::new(files, output);
     parts(&mut |part| {
         if let Some(rate) = max_rate {
             thread::sleep(next_part_time.saturating_duration_since(Instant::now()));
             next_part_time += Duration::from_secs_f64(part.get_byte_count() as f64 / rate.max(1) as f64);
         }
-        writer.append_batch(part)
+        writer.append_batch(part).map_err(convert_io_error)
     })?;
-    while writer.shard_index < shard_count {
-        writer.finish_shard()?;
-    }
-    writer.sync_files()
+    writer.finish_tables().map(drop).map_err(convert_io_error)
 }
 
-impl<'a> ShardWriter<'a, '_> {
-    fn open_table(&mut self) -> StorageResult<&mut TableWriter<'a>> {
+impl<'a, 'b> ShardWriter<'a, 'b> {
+    pub fn new(files: &'b mut StagingFiles, output: TableOutput<'a>) -> Self {
+        let max_unsynced_files = match output.origin {
+            TableOrigin::Compaction => 1,
+            _ => DescriptorLimits::from_file_limit().unsynced_count,
+        };
+        Self {
+            deletions: vec![Default::default(); output.boundaries.0.len() + 1],
+            output,
+            files,
+            shard_index: 0,
+            table: None,
+            split_key: None,
+            summaries: Vec::new(),
+            finished_bytes: 0,
+            unsynced_files: Vec::new(),
+            max_unsynced_files,
+        }
+    }
+
+    #[inline]
+    fn open_table(&mut self) -> io::Result<&mut TableBuilder> {
         if self.table.is_none() {
-            self.table =
-                Some(TableWriter::create(self.output.options, self.direct_options, &(self.create_path)())?);
+            let file = TableFile::create(self.files.create_path(), self.output.direct_write_bytes)?;
+            self.table = Some(TableBuilder::new(file, self.output.origin));
         }
         Ok(self.table.as_mut().expect("the table has been created"))
     }
 
-    fn append_batch(&mut self, batch: &WriteBatch) -> StorageResult<()> {
+    fn append_batch(&mut self, batch: &WriteBatch) -> io::Result<()> {
         for range in batch.get_deleted_ranges().iter().filter(|range| !range.is_empty()) {
             let boundaries = &self.output.boundaries;
             let (first_index, last_index) =
@@ -140,182 +165,86 @@ impl<'a> ShardWriter<'a, '_> {
             boundaries.split_range(range).for_each(|(index, part)| self.deletions[index].0.push(part));
             self.deletions[first_index..last_index].iter_mut().for_each(|deletion| deletion.1 = true);
         }
-        for (key, value) in batch.iter_operations() {
-            while self.output.boundaries.is_beyond_shard(self.shard_index, key) {
-                self.finish_shard()?;
-            }
-            // A range deletion does not cover the point operations of its own write.
-            let deletes_boundary = &mut self.deletions[self.shard_index].1;
-            *deletes_boundary = *deletes_boundary && key != self.output.boundaries.0[self.shard_index];
-            let table = self.open_table()?;
-            table.append_operation(key, value)?;
-            let TableWriter { data_bytes, index_bytes, .. } = *table;
+        batch.iter_operations().try_for_each(|(key, value)| self.append_entry(key, 0, value))
+    }
+
+    /// See [`TableBuilder::push_entry`].
+    #[inline]
+    pub fn append_entry(&mut self, key: &[u8], sequence: u64, value: Option<&[u8]>) -> io::Result<()> {
+        while self.output.boundaries.is_beyond_shard(self.shard_index, key) {
+            self.finish_shard()?;
+        }
+        if let Some(table) = &self.table {
+            let (data_bytes, last_key) = (table.get_data_bytes(), table.get_last_key());
             if let Some(pacing) = &mut self.output.pacing {
                 pacing.record_progress(self.finished_bytes + data_bytes);
             }
-            let max_data_bytes = self.output.table_bytes.max(MIN_TABLE_KEY_RATIO * key.len() as u64);
-            if data_bytes >= max_data_bytes || index_bytes >= MAX_INDEX_BYTES {
-                self.split_table(key)?;
+            let max_data_bytes = self.output.table_bytes.max(MIN_TABLE_KEY_RATIO * last_key.len() as u64);
+            // The versions of a key share a table.
+            if (data_bytes >= max_data_bytes || table.get_metadata_bytes() >= MAX_INDEX_BYTES)
+                && key != last_key
+            {
+                self.split_table(last_key.to_vec())?;
             }
         }
-        Ok(())
+        // A range deletion does not cover the point operations of its own write.
+        let deletes_boundary = &mut self.deletions[self.shard_index].1;
+        *deletes_boundary = *deletes_boundary && key != self.output.boundaries.0[self.shard_index];
+        self.open_table()?.push_entry(key, sequence, value)
     }
 
     /// Ends the table with its latest operation, that of `key`. It gets only the deleted ranges before `key`: the tables
     /// of one write must not overlap, or a range deletion would cover the puts of another.
-    fn split_table(&mut self, key: &[u8]) -> StorageResult<()> {
-        let boundaries = Boundaries(vec![key.to_vec()]);
+    fn split_table(&mut self, key: Vec<u8>) -> io::Result<()> {
+        let mut boundaries = Boundaries(vec![key]);
         for range in std::mem::take(&mut self.deletions[self.shard_index].0) {
             for (index, part) in boundaries.split_range(&range) {
                 match index {
-                    0 => self.delete_range(part)?,
+                    0 => self.open_table()?.delete_range(&part),
                     _ => self.deletions[self.shard_index].0.push(part),
                 }
             }
         }
-        self.split_key = Some(key.to_vec());
+        self.split_key = boundaries.0.pop();
         self.finish_table()
     }
 
-    fn delete_range(&mut self, range: Range<Vec<u8>>) -> StorageResult<()> {
-        self.open_table()?.writer.delete_range(&range.start, &range.end).map_err(convert_error)
-    }
-
-    fn finish_shard(&mut self) -> StorageResult<()> {
+    fn finish_shard(&mut self) -> io::Result<()> {
         let (ranges, deletes_boundary) = std::mem::take(&mut self.deletions[self.shard_index]);
-        ranges.into_iter().try_for_each(|range| self.delete_range(range))?;
+        for range in ranges {
+            self.open_table()?.delete_range(&range);
+        }
         if deletes_boundary {
             let key = self.output.boundaries.0[self.shard_index].clone();
-            self.open_table()?.append_operation(&key, None)?;
+            self.open_table()?.push_entry(&key, 0, None)?;
         }
         self.shard_index += 1;
         self.finish_table()
     }
 
-    fn finish_table(&mut self) -> StorageResult<()> {
+    fn finish_table(&mut self) -> io::Result<()> {
         if let Some(table) = self.table.take() {
-            self.finished_bytes += table.writer.file_size();
-            self.unsynced_files.extend(table.finish_table()?);
+            let (file, summary) = table.finish_table()?;
+            self.finished_bytes += summary.data_bytes;
+            if let Some(pacing) = &mut self.output.pacing {
+                pacing.record_progress(self.finished_bytes);
+            }
+            self.summaries.extend(Some(summary).filter(|_| self.output.origin == TableOrigin::Compaction));
+            self.unsynced_files.push(file);
         }
         if self.unsynced_files.len() >= self.max_unsynced_files { self.sync_files() } else { Ok(()) }
     }
 
     /// A journaling file system commits the metadata of all files with the first sync.
-    fn sync_files(&mut self) -> StorageResult<()> {
-        self.unsynced_files.drain(..).try_for_each(|file| file.sync_data()).map_err(convert_io_error)
+    fn sync_files(&mut self) -> io::Result<()> {
+        self.unsynced_files.drain(..).try_for_each(|file| file.sync_data())
     }
-}
 
-/// Returns whether `message` reports `EINVAL`, with which a file system refuses `O_DIRECT`. RocksDB exposes no `errno`.
-fn is_direct_io_unsupported(message: &str) -> bool {
-    message.ends_with(": Invalid argument")
-}
-
-impl<'a> TableWriter<'a> {
-    fn create(
-        options: &'a Options,
-        direct_options: Option<&'a EnvOptions>,
-        path: &Path,
-    ) -> StorageResult<Self> {
-        if let Some(direct_options) = direct_options {
-            let mut writer = SstFileWriter::create_with_env_options(options, direct_options);
-            match writer.open(path) {
-                Ok(()) => return Ok(Self { writer, mover: None, data_bytes: 0, index_bytes: 0 }),
-                Err(error) if is_direct_io_unsupported(error.as_ref()) => {}
-                Err(error) => return Err(convert_error(error)),
-            }
+    /// Makes all tables durable. For a compaction, it returns their summaries in the order of their paths.
+    pub fn finish_tables(mut self) -> io::Result<Vec<TableSummary>> {
+        while self.shard_index < self.deletions.len() {
+            self.finish_shard()?;
         }
-        let mover = PieceMover::create(path).map_err(convert_io_error)?;
-        let mut writer = SstFileWriter::create(options);
-        writer.open(format!("/proc/self/fd/{}", mover.memory_file.as_raw_fd())).map_err(convert_error)?;
-        Ok(Self { writer, mover: Some(mover), data_bytes: 0, index_bytes: 0 })
-    }
-
-    #[inline]
-    fn append_operation(&mut self, key: &[u8], value: Option<&[u8]>) -> StorageResult<()> {
-        let result = match value {
-            Some(value) => self.writer.put(key, value),
-            None => self.writer.delete(key),
-        };
-        result.map_err(convert_error)?;
-        let byte_count = self.writer.file_size();
-        // The file grows by whole blocks.
-        if std::mem::replace(&mut self.data_bytes, byte_count) < byte_count {
-            self.index_bytes += key.len();
-        }
-        if let Some(mover) = &mut self.mover
-            && byte_count >= mover.moved_bytes + MAX_BUFFERED_BYTES + WRITEBACK_BYTES
-        {
-            mover.move_piece().map_err(convert_io_error)?;
-        }
-        Ok(())
-    }
-
-    /// Returns the file if it still needs a sync.
-    fn finish_table(mut self) -> StorageResult<Option<File>> {
-        self.writer.finish().map_err(convert_error)?;
-        let Some(mut mover) = self.mover else { return Ok(None) };
-        while mover.move_piece().map_err(convert_io_error)? {}
-        Ok(Some(mover.file))
-    }
-}
-
-impl PieceMover {
-    fn create(path: &Path) -> io::Result<Self> {
-        let memory_file = File::from(memfd_create("table", MemfdFlags::CLOEXEC)?);
-        // A refused `O_DIRECT` may have left an empty file at `path`.
-        Ok(Self { memory_file, file: File::create(path)?, moved_bytes: 0 })
-    }
-
-    /// Moves one piece to the real file, and returns whether there was one. One piece is in flight at a time.
-    fn move_piece(&mut self) -> io::Result<bool> {
-        let byte_count = io::copy(&mut (&self.memory_file).take(WRITEBACK_BYTES), &mut self.file)?;
-        if byte_count == 0 {
-            return Ok(false);
-        }
-        let flags = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
-        fallocate(&self.memory_file, flags, self.moved_bytes, byte_count)?;
-        let start = self.moved_bytes.saturating_sub(WRITEBACK_BYTES);
-        self.moved_bytes += byte_count;
-        let flags = libc::SYNC_FILE_RANGE_WAIT_BEFORE | libc::SYNC_FILE_RANGE_WRITE;
-        // SAFETY: the call takes only integers.
-        match unsafe { libc::sync_file_range(self.file.as_raw_fd(), start as i64, 0, flags) } {
-            0 => Ok(true),
-            _ => Err(io::Error::last_os_error()),
-        }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use rushkv_types::storage::StorageError;
-
-    use super::*;
-
-    /// Returns whether the table uses direct I/O.
-    fn create_direct_table(path: &Path) -> StorageResult<bool> {
-        let mut direct_options = EnvOptions::default();
-        direct_options.set_use_direct_writes(true);
-        TableWriter::create(&Options::default(), Some(&direct_options), path)
-            .map(|table| table.mover.is_none())
-    }
-
-    #[test]
-    fn direct_write_falls_back_if_the_file_refuses_direct_io() {
-        // Linux refuses to open a pipe with `O_DIRECT`, as it does on a file system without direct I/O.
-        let (_reader, writer) = io::pipe().unwrap();
-        let path = format!("/proc/self/fd/{}", writer.as_raw_fd());
-        assert_eq!(create_direct_table(path.as_ref()), Ok(false));
-    }
-
-    #[test]
-    fn direct_write_reports_any_other_error_of_its_open() {
-        let directory = tempfile::tempdir().unwrap();
-        let result = create_direct_table(directory.path());
-        // Only RocksDB's errors have this prefix, so the fallback did not run.
-        assert!(
-            matches!(&result, Err(StorageError::Io(message)) if message.starts_with("IO error")),
-            "{result:?}"
-        );
+        self.sync_files().map(|()| self.summaries)
     }
 }

@@ -4,21 +4,17 @@
 //! and durable, and bypasses the memtable and the write-ahead log, which both stay empty. The measurements
 //! behind this choice are in `journal/engine-writes.md`.
 
-use std::path::{Path, PathBuf};
-use std::sync::atomic::Ordering;
-use std::{fs, io};
+use std::path::PathBuf;
 
 use rushkv_types::storage::{PartSource, StorageError, StorageResult};
 use rust_rocksdb::event_listener::{BackgroundErrorStatus, DBBackgroundErrorReason, EventListener};
 use rust_rocksdb::{DBCompressionType, IngestExternalFileOptions, Options};
 
 use super::shards::{LEVEL_COUNT, Table};
-use super::table_writer::{TableOutput, WRITEBACK_BYTES, write_tables};
-use super::{EngineSettings, RocksEngine, convert_error, convert_io_error, lock_mutex};
+use super::table_file::WRITEBACK_BYTES;
+use super::table_writer::{StagingFiles, TableOutput, write_tables};
+use super::{EngineSettings, RocksEngine, convert_error, lock_mutex};
 
-/// The names of tables before their ingestion. RocksDB ignores files whose names it does not recognize. Only
-/// earlier versions write the second.
-const STAGING_FILE_PREFIXES: [&str; 2] = ["import.", "batch.staging"];
 /// A shard has about this fraction of all tables. A split rewrites it, so the first large write reaches this count.
 const SHARD_COUNT: u64 = 32;
 /// A shard is split at twice its size, and grows further until its compaction starts.
@@ -37,15 +33,11 @@ const MIN_COMPACTION_BYTES: u64 = 640 << 20;
 impl RocksEngine {
     /// Writes `parts` as tables and ingests them, unless it is empty.
     pub(super) fn ingest_tables(&self, parts: PartSource<'_>, output: TableOutput<'_>) -> StorageResult<()> {
-        let mut paths = Vec::new();
-        let mut create_path = || {
-            let index = self.staging_file_count.fetch_add(1, Ordering::Relaxed);
-            paths.push(self.database.path().join(format!("{}{index}", STAGING_FILE_PREFIXES[0])));
-            paths[paths.len() - 1].clone()
-        };
-        let result = write_tables(&mut create_path, parts, output).and_then(|()| self.ingest_files(&paths));
+        let mut files = StagingFiles::new(self.database.path());
+        let result =
+            write_tables(&mut files, parts, output).and_then(|()| self.ingest_files(files.get_paths()));
+        drop(files);
         if result == Err(StorageError::NoSpace) {
-            paths.iter().try_for_each(|path| remove_staging_file(path))?;
             // A compaction or a manifest write that ran out of space stops all writes until this succeeds.
             if let Err(error) = self.database.resume() {
                 tracing::debug!(%error, "the engine cannot resume writes yet");
@@ -142,24 +134,4 @@ pub(super) fn set_write_options(options: &mut Options, settings: EngineSettings)
     options.set_strict_bytes_per_sync(true);
     options.set_writable_file_max_buffer_size(WRITEBACK_BYTES);
     options.set_allow_fallocate(false);
-}
-
-/// Removes the files of writes that a crash interrupted. One may be a hard link to a live table, so it must not
-/// be written again.
-pub(super) fn remove_staging_files(directory: &Path) -> io::Result<()> {
-    for entry in fs::read_dir(directory)? {
-        let entry = entry?;
-        if STAGING_FILE_PREFIXES.iter().any(|prefix| entry.file_name().to_string_lossy().starts_with(prefix))
-        {
-            fs::remove_file(entry.path())?;
-        }
-    }
-    Ok(())
-}
-
-fn remove_staging_file(path: &Path) -> StorageResult<()> {
-    match fs::remove_file(path) {
-        Err(error) if error.kind() != io::ErrorKind::NotFound => Err(convert_io_error(error)),
-        _ => Ok(()),
-    }
 }

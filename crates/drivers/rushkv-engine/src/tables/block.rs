@@ -14,20 +14,24 @@ use rushkv_runtime::{BlockRead, BlockState, DIRECT_ALIGNMENT, FetchedBlocks};
 use rustix::fs::{Advice, fadvise};
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::block_builder::push_varint;
 use super::key_index::{KeyIndex, KeyIndexBuilder};
 
 pub(crate) const FORMAT_VERSION: u32 = 7;
-const MAGIC_NUMBER: u64 = 0x88e2_41b7_85f4_cff7;
-const FOOTER_BYTES: usize = 53;
-const XXH3_CHECKSUM: u8 = 4;
+pub(super) const MAGIC_NUMBER: u64 = 0x88e2_41b7_85f4_cff7;
+pub(super) const FOOTER_BYTES: usize = 53;
+pub(super) const XXH3_CHECKSUM: u8 = 4;
 /// The type of compression, and the checksum.
-const TRAILER_BYTES: usize = 5;
-const NO_COMPRESSION: u8 = 0;
-const LZ4_COMPRESSION: u8 = 4;
+pub(super) const TRAILER_BYTES: usize = 5;
+pub(super) const NO_COMPRESSION: u8 = 0;
+pub(super) const LZ4_COMPRESSION: u8 = 4;
 /// The higher bits of the restart count select other layouts.
 const MAX_RESTART_COUNT: usize = (1 << 28) - 1;
 /// The type and the sequence number that follow a key.
 pub(super) const KEY_SUFFIX_BYTES: usize = 8;
+pub(super) const DELETION_TYPE: u8 = 0;
+pub(super) const VALUE_TYPE: u8 = 1;
+pub(super) const RANGE_DELETION_TYPE: u8 = 15;
 
 /// What a scan may wait for.
 pub(super) enum ReadMode<'a> {
@@ -45,18 +49,27 @@ static FILE_COUNT: AtomicU64 = AtomicU64::new(0);
 /// The position of a block, without its trailer.
 #[derive(Clone, Copy)]
 pub(super) struct BlockHandle {
-    offset: usize,
-    length: usize,
+    pub offset: usize,
+    pub length: usize,
 }
 
 impl BlockHandle {
     pub fn take_handle(bytes: &mut &[u8]) -> Option<Self> {
         Some(Self { offset: take_varint(bytes)?, length: take_varint(bytes)? })
     }
+
+    pub fn encode_into(self, bytes: &mut Vec<u8>) {
+        push_varint(bytes, self.offset as u64);
+        push_varint(bytes, self.length as u64);
+    }
 }
 
 #[inline]
 pub(super) fn take_varint(bytes: &mut &[u8]) -> Option<usize> {
+    if let [byte @ ..0x80, rest @ ..] = *bytes {
+        *bytes = rest;
+        return Some(usize::from(*byte));
+    }
     let mut value = 0;
     for shift in (0..usize::BITS).step_by(7) {
         let byte = *bytes.split_off_first()?;
@@ -71,6 +84,12 @@ pub(super) fn take_varint(bytes: &mut &[u8]) -> Option<usize> {
 #[inline]
 fn read_u32(bytes: &[u8], offset: usize) -> Option<u32> {
     bytes.get(offset..)?.first_chunk().copied().map(u32::from_le_bytes)
+}
+
+/// Returns the checksum of the bytes at `offset`, from their last byte and the `hash` of the others.
+pub(super) fn finish_checksum(hash: u64, last_byte: u8, checksum_base: u32, offset: usize) -> u32 {
+    let checksum = hash as u32 ^ u32::from(last_byte).wrapping_mul(0x6b90_83d9);
+    checksum.wrapping_add(checksum_base ^ (offset as u32).wrapping_add((offset >> 32) as u32))
 }
 
 /// The file of a table.
@@ -118,8 +137,7 @@ impl BlockFile {
     /// Returns the checksum of the `bytes` at `offset`, or `None` if they are empty.
     pub fn compute_checksum(&self, bytes: &[u8], offset: usize) -> Option<u32> {
         let (&last_byte, bytes) = bytes.split_last()?;
-        let checksum = xxh3_64(bytes) as u32 ^ u32::from(last_byte).wrapping_mul(0x6b90_83d9);
-        Some(checksum.wrapping_add(self.checksum_base ^ (offset as u32).wrapping_add((offset >> 32) as u32)))
+        Some(finish_checksum(xxh3_64(bytes), last_byte, self.checksum_base, offset))
     }
 
     /// Returns the verified and decompressed contents of a block.
@@ -161,7 +179,7 @@ impl BlockFile {
     }
 
     /// Verifies the stored `bytes` of a block, and decompresses them to at most `max_bytes`.
-    fn decode_block(
+    pub fn decode_block(
         &self,
         BlockHandle { offset, length }: BlockHandle,
         mut bytes: Bytes,
@@ -176,6 +194,12 @@ impl BlockFile {
             LZ4_COMPRESSION => decompress_block(&bytes, max_bytes).map(Bytes::from),
             _ => None,
         }
+    }
+
+    /// Returns at least `min_length` bytes from `offset` on, and up to `max_length` if the file has them.
+    pub fn read_ahead(&self, offset: usize, min_length: usize, max_length: usize) -> Option<Bytes> {
+        let available_length = self.byte_count.checked_sub(offset).filter(|&length| length >= min_length)?;
+        self.read_bytes(offset, max_length.clamp(min_length, available_length), 0)
     }
 
     fn read_bytes(&self, offset: usize, length: usize, flags: libc::c_int) -> Option<Bytes> {
@@ -221,14 +245,26 @@ fn measure_block(block: &[u8]) -> Option<(usize, usize)> {
     (restart_count <= MAX_RESTART_COUNT).then_some((entry_bytes, restart_count))
 }
 
-/// Decodes an index, in which every entry is a restart point. Each key loses its last `suffix_bytes`.
-pub(super) fn decode_index<T: From<BlockHandle>>(block: &[u8], suffix_bytes: usize) -> Option<KeyIndex<T>> {
-    let (mut bytes, mut index) = (&block[..measure_block(block)?.0], KeyIndexBuilder::new());
+/// Calls `visit` with each entry of an index, in which every entry is a restart point.
+pub(super) fn visit_index_entries(
+    block: &[u8],
+    mut visit: impl FnMut(&[u8], BlockHandle) -> Option<()>,
+) -> Option<()> {
+    let mut bytes = &block[..measure_block(block)?.0];
     while !bytes.is_empty() {
         let (0, key_length) = (take_varint(&mut bytes)?, take_varint(&mut bytes)?) else { return None };
-        let key = &bytes.split_off(..key_length)?[..key_length.checked_sub(suffix_bytes)?];
-        index.push_entry(key, BlockHandle::take_handle(&mut bytes)?.into());
+        visit(bytes.split_off(..key_length)?, BlockHandle::take_handle(&mut bytes)?)?;
     }
+    Some(())
+}
+
+/// Decodes an index. Each key loses its last `suffix_bytes`.
+pub(super) fn decode_index<T: From<BlockHandle>>(block: &[u8], suffix_bytes: usize) -> Option<KeyIndex<T>> {
+    let mut index = KeyIndexBuilder::new();
+    visit_index_entries(block, |key, handle| {
+        index.push_entry(&key[..key.len().checked_sub(suffix_bytes)?], handle.into());
+        Some(())
+    })?;
     Some(index.finish_index())
 }
 

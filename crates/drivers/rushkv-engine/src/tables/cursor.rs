@@ -6,13 +6,10 @@ use std::sync::Arc;
 use rushkv_types::prefetch_value;
 use rushkv_types::storage::{Scan, Visit};
 
-use super::block::{BlockCursor, KEY_SUFFIX_BYTES, ReadMode};
+use super::block::{BlockCursor, DELETION_TYPE, KEY_SUFFIX_BYTES, ReadMode, VALUE_TYPE};
 use super::filter::PrefixHash;
 use super::table::{Access, BlockIndex, OpenTable, Table, get_object_head};
 use super::table_set::{Candidate, TableSet};
-
-const DELETION_TYPE: u8 = 0;
-pub(super) const VALUE_TYPE: u8 = 1;
 
 /// Iterates over the entries of one table. The versions of a key are ordered from the newest to the oldest.
 struct TableCursor<'a> {
@@ -45,7 +42,7 @@ impl<'a> TableCursor<'a> {
             return Some(None);
         }
         cursor.entry.skip_towards(start)?;
-        while cursor.advance_entry(access)? {
+        while cursor.advance_entry(scan.end, access)? {
             if cursor.entry.get_user_key() >= start {
                 return Some(Some(cursor));
             }
@@ -53,10 +50,15 @@ impl<'a> TableCursor<'a> {
         Some(None)
     }
 
-    /// Moves to the next entry, and returns whether there is one.
+    /// Moves to the next entry, and returns whether there is one. It reads no block whose keys all follow `end`.
     #[inline]
-    fn advance_entry(&mut self, access: &mut Access<'_, '_>) -> Option<bool> {
-        Some(self.entry.advance_entry()? || self.read_next_block(access)? && self.entry.advance_entry()?)
+    fn advance_entry(&mut self, end: &[u8], access: &mut Access<'_, '_>) -> Option<bool> {
+        Some(
+            self.entry.advance_entry()?
+                || self.partition.compare_key(self.next_block_index - 1, end).is_lt()
+                    && self.read_next_block(access)?
+                    && self.entry.advance_entry()?,
+        )
     }
 
     fn read_next_block(&mut self, access: &mut Access<'_, '_>) -> Option<bool> {
@@ -199,7 +201,10 @@ impl<'a> Merge<'a, '_, '_> {
         while let Some(RunCursor { later_tables, is_oldest_run, cursor }) = self.cursors.get_mut(index) {
             if self.last_key.as_deref() != Some(cursor.entry.get_user_key()) {
                 index += 1;
-            } else if !cursor.advance_entry(&mut Access { mode: self.mode, is_oldest_run: *is_oldest_run })? {
+            } else if !cursor.advance_entry(
+                self.scan.end,
+                &mut Access { mode: self.mode, is_oldest_run: *is_oldest_run },
+            )? {
                 let (later_tables, is_oldest_run) = (*later_tables, *is_oldest_run);
                 let next_cursor = self.seek_run(later_tables, is_oldest_run)?;
                 self.cursors.splice(index..=index, next_cursor);

@@ -1,9 +1,12 @@
-//! Queries of RocksDB's cache-local Bloom filter.
+//! RocksDB's cache-local Bloom filter.
 
 use rushkv_types::prefetch_value;
 use rushkv_types::storage::OBJECT_PREFIX_BYTES;
 
 const LINE_BYTES: usize = 64;
+/// A filter has one entry per object, not per element. With 16 bits each, one query in 1,300 is a false positive.
+const BYTES_PER_OBJECT: usize = 2;
+const PROBE_COUNT: u8 = 9;
 const _: () =
     assert!(OBJECT_PREFIX_BYTES > 16 && OBJECT_PREFIX_BYTES <= 32, "`PrefixHash` covers only these lengths");
 
@@ -27,6 +30,30 @@ impl PrefixHash {
         let hash = (sum ^ sum >> 37).wrapping_mul(0x1656_67b1_9e37_79f9);
         Self(hash ^ hash >> 32)
     }
+
+    fn get_line_index(self, line_count: usize) -> usize {
+        ((u64::from(self.0 as u32) * line_count as u64) >> 32) as usize
+    }
+
+    /// Iterates over the bits of the prefix within its line.
+    fn iter_bit_indexes(self, probe_count: u8) -> impl Iterator<Item = usize> {
+        let probes =
+            std::iter::successors(Some((self.0 >> 32) as u32), |probe| Some(probe.wrapping_mul(0x9e37_79b9)));
+        probes.take(probe_count.into()).map(|probe| probe as usize >> 23)
+    }
+}
+
+/// Returns the block of a filter that contains `hashes`.
+pub(super) fn encode_filter(hashes: &[PrefixHash]) -> Vec<u8> {
+    let line_count = (hashes.len() * BYTES_PER_OBJECT).div_ceil(LINE_BYTES).max(1);
+    let mut block = vec![0; line_count * LINE_BYTES + 5];
+    let (lines, trailer) = block.as_chunks_mut::<LINE_BYTES>();
+    trailer.copy_from_slice(&[0xff, 0, PROBE_COUNT, 0, 0]);
+    for hash in hashes {
+        let line = &mut lines[hash.get_line_index(line_count)];
+        hash.iter_bit_indexes(PROBE_COUNT).for_each(|bit_index| line[bit_index / 8] |= 1 << (bit_index % 8));
+    }
+    block
 }
 
 /// The bits among which one prefix sets its own.
@@ -52,8 +79,8 @@ impl Filter {
         }
     }
 
-    fn get_line(&self, PrefixHash(hash): PrefixHash) -> Option<&Line> {
-        self.lines.get(((u64::from(hash as u32) * self.lines.len() as u64) >> 32) as usize)
+    fn get_line(&self, hash: PrefixHash) -> Option<&Line> {
+        self.lines.get(hash.get_line_index(self.lines.len()))
     }
 
     pub fn prefetch_line(&self, hash: PrefixHash) {
@@ -62,9 +89,7 @@ impl Filter {
 
     pub fn may_contain(&self, hash: PrefixHash) -> bool {
         let Some(Line(bits)) = self.get_line(hash) else { return true };
-        let probes =
-            std::iter::successors(Some((hash.0 >> 32) as u32), |probe| Some(probe.wrapping_mul(0x9e37_79b9)));
-        let mut bit_indexes = probes.take(self.probe_count.into()).map(|probe| probe as usize >> 23);
+        let mut bit_indexes = hash.iter_bit_indexes(self.probe_count);
         bit_indexes.all(|bit_index| bits[bit_index / 8] >> (bit_index % 8) & 1 == 1)
     }
 

@@ -4,7 +4,7 @@ use std::fs::{self, File};
 use std::ops::Range;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::FileExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use rushkv_types::storage::{OBJECT_PREFIX_BYTES, Scan};
@@ -12,11 +12,12 @@ use rust_rocksdb::{Options, SstFileWriter};
 use rustix::fs::{MemfdFlags, memfd_create};
 
 use super::block::{BlockFile, ReadMode};
+use super::builder::{TableBuilder, TableOrigin};
 use super::cursor::merge_runs;
 use super::table::{MetadataBudget, Table, read_deletions};
 use super::table_set::TableSet;
 use crate::descriptors::DescriptorPool;
-use crate::read::build_checkpoint_options;
+use crate::table_file::TableFile;
 use crate::{EngineSettings, build_options};
 
 const OBJECT_COUNT: u8 = 6;
@@ -43,26 +44,38 @@ fn build_key(object: u8, element: u8) -> Vec<u8> {
     [&[object; OBJECT_PREFIX_BYTES][..], &[element]].concat()
 }
 
+fn iter_operations() -> impl Iterator<Item = (Vec<u8>, Option<[u8; 200]>)> {
+    let build_operation =
+        |object, element| (build_key(object, element), (element % 5 > 0).then_some([element; 200]));
+    (0..OBJECT_COUNT)
+        .flat_map(move |object| (0..ELEMENT_COUNT).map(move |element| build_operation(object, element)))
+}
+
+fn write_checkpoint_table(path: &Path) -> std::io::Result<()> {
+    let mut builder = TableBuilder::new(TableFile::create(path, None)?, TableOrigin::Checkpoint);
+    iter_operations()
+        .try_for_each(|(key, value)| builder.push_entry(&key, 0, value.as_ref().map(|value| &value[..])))?;
+    builder.delete_range(&(build_key(0, 0)..build_key(0, ELEMENT_COUNT)));
+    builder.finish_table().map(drop)
+}
+
+fn write_rocksdb_table(path: &Path, options: &Options) -> Result<(), rust_rocksdb::Error> {
+    let mut writer = SstFileWriter::create(options);
+    writer.open(path)?;
+    iter_operations().try_for_each(|(key, value)| match value {
+        Some(value) => writer.put(key, value),
+        None => writer.delete(key),
+    })?;
+    writer.delete_range(build_key(0, 0), build_key(0, ELEMENT_COUNT))?;
+    writer.finish()
+}
+
 impl Sample {
-    fn new(options: &Options) -> Self {
+    fn new(write_table: impl FnOnce(&Path)) -> Self {
         let file =
             File::from(memfd_create("table", MemfdFlags::CLOEXEC).expect("memory files are available"));
         let path = PathBuf::from(format!("/proc/self/fd/{}", file.as_raw_fd()));
-        let write_table = || {
-            let mut writer = SstFileWriter::create(options);
-            writer.open(&path)?;
-            for (object, element) in
-                (0..OBJECT_COUNT).flat_map(|object| (0..ELEMENT_COUNT).map(move |element| (object, element)))
-            {
-                match element % 5 {
-                    0 => writer.delete(build_key(object, element))?,
-                    _ => writer.put(build_key(object, element), [element; 200])?,
-                }
-            }
-            writer.delete_range(build_key(0, 0), build_key(0, ELEMENT_COUNT))?;
-            writer.finish()
-        };
-        write_table().expect("the operations are valid");
+        write_table(&path);
         let contents = fs::read(&path).expect("the table is readable");
         let (block_file, _) = BlockFile::open(&path, false).expect("the table is valid");
         let mut blocks = Vec::<Range<usize>>::new();
@@ -92,7 +105,7 @@ impl Sample {
 }
 
 impl Default for TableFuzzer {
-    /// Writes one table in the format of checkpoints, and one in that of compactions.
+    /// Writes one table in the format of checkpoints, and one in that of RocksDB's own compactions.
     fn default() -> Self {
         let settings = EngineSettings {
             block_cache_bytes: 4 << 20,
@@ -100,7 +113,13 @@ impl Default for TableFuzzer {
             checkpoint_bytes: 4 << 20,
             uses_direct_io: false,
         };
-        Self { samples: [build_checkpoint_options(), build_options(settings)].each_ref().map(Sample::new) }
+        let samples = [
+            Sample::new(|path| write_checkpoint_table(path).expect("the operations are valid")),
+            Sample::new(|path| {
+                write_rocksdb_table(path, &build_options(settings)).expect("the operations are valid")
+            }),
+        ];
+        Self { samples }
     }
 }
 

@@ -5,8 +5,7 @@ use std::path::Path;
 
 use rushkv_types::storage::StorageResult;
 
-use super::block::{BlockCursor, BlockHandle, KEY_SUFFIX_BYTES, ReadMode, decode_index};
-use super::cursor::VALUE_TYPE;
+use super::block::{BlockCursor, BlockHandle, KEY_SUFFIX_BYTES, ReadMode, VALUE_TYPE, decode_index};
 use super::table::{BlockIndex, TableDescription, visit_block};
 
 /// A table whose footer, properties, range deletions and top-level index are intact.

@@ -4,6 +4,8 @@ use std::cmp::Ordering;
 
 use rushkv_types::prefetch_start;
 
+use super::block_builder::count_shared_bytes;
+
 /// A search of more heads than fit in this size waits for further cache misses.
 const MAX_PREFETCH_BYTES: usize = 1024;
 
@@ -35,10 +37,6 @@ pub(super) struct KeyIndexBuilder<T> {
     key_bytes: Vec<u8>,
     /// The position of the last key that is stored whole.
     base: std::ops::Range<usize>,
-}
-
-fn count_shared_bytes(left: &[u8], right: &[u8]) -> usize {
-    left.iter().zip(right).take_while(|(left, right)| left == right).count()
 }
 
 #[inline]

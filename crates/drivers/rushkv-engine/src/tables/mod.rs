@@ -7,11 +7,15 @@
 //! error. The measurements are in `journal/table-reader.md`.
 
 mod block;
+mod block_builder;
+mod block_writer;
+mod builder;
 mod cursor;
 mod filter;
 mod fuzzing;
 mod intact_blocks;
 mod key_index;
+mod merge;
 mod table;
 mod table_set;
 
@@ -25,9 +29,11 @@ use rust_rocksdb::{ColumnFamilyMetaDataOptions, DB};
 use self::block::ReadMode;
 
 pub(super) use self::block::{FORMAT_VERSION, read_format_version};
+pub(super) use self::builder::{TableBuilder, TableOrigin, TableSummary};
 use self::cursor::merge_runs;
 pub use self::fuzzing::TableFuzzer;
 pub(super) use self::intact_blocks::IntactBlocks;
+pub(super) use self::merge::{InputTable, Retention, merge_tables};
 pub(super) use self::table::{Deletions, merge_ranges, read_deletions};
 use self::table::{MetadataBudget, Table};
 use self::table_set::{Run, TableSet};

@@ -285,6 +285,22 @@ impl TableDescription {
         self.has_property("rocksdb.block.based.table.index.type", &number.to_le_bytes())
     }
 
+    /// Returns whether this module can read the index, the filter and the blocks.
+    pub fn is_supported(&self) -> bool {
+        (self.has_index_type(0) || self.has_index_type(2))
+            && self.has_property("rocksdb.index.value.is.delta.encoded", &[1])
+            && self.has_property(
+                "rocksdb.prefix.extractor.name",
+                format!("rocksdb.FixedPrefix.{OBJECT_PREFIX_BYTES}").as_bytes(),
+            )
+            && !self.blocks.contains_key("rocksdb.compression_dict")
+    }
+
+    /// Returns whether the manifest has the sequence number of all entries, which store 0.
+    pub fn is_ingested(&self) -> bool {
+        self.properties.contains_key("rocksdb.external_sst_file.version")
+    }
+
     /// See [`OpenTable::suffix_bytes`].
     pub fn get_suffix_bytes(&self) -> usize {
         if self.has_property("rocksdb.index.key.is.user.key", &[1]) { 0 } else { KEY_SUFFIX_BYTES }
@@ -322,17 +338,10 @@ impl OpenTable {
         _permit: DescriptorPermit,
         budget: &Arc<MetadataBudget>,
     ) -> Option<Self> {
-        let TableDescription { file, blocks, .. } = &description;
+        let file = &description.file;
         let find_handle = |name: &str| description.find_handle(name);
         let read_block = |handle| file.read_block(handle, &mut ReadMode::Blocking);
-        let is_supported = (description.has_index_type(0) || description.has_index_type(2))
-            && description.has_property("rocksdb.index.value.is.delta.encoded", &[1])
-            && description.has_property(
-                "rocksdb.prefix.extractor.name",
-                format!("rocksdb.FixedPrefix.{OBJECT_PREFIX_BYTES}").as_bytes(),
-            )
-            && !blocks.contains_key("rocksdb.compression_dict");
-        if !is_supported {
+        if !description.is_supported() {
             return None;
         }
         let suffix_bytes = description.get_suffix_bytes();

@@ -1,0 +1,203 @@
+//! Merges the input tables of a compaction. Every function returns `None` to decline, which leaves the compaction to RocksDB.
+
+use std::path::PathBuf;
+
+use bytes::Bytes;
+
+use super::block::{
+    BlockCursor, BlockFile, BlockHandle, DELETION_TYPE, KEY_SUFFIX_BYTES, TRAILER_BYTES, VALUE_TYPE,
+    visit_index_entries,
+};
+use super::table::TableDescription;
+
+/// Each run has a buffer of this size.
+const READ_BYTES: usize = 256 << 10;
+
+/// One input of a compaction.
+pub(crate) struct InputTable {
+    pub path: PathBuf,
+    /// The largest sequence number according to the manifest. All entries of an ingested table have it.
+    pub max_sequence: u64,
+}
+
+/// The versions of a key that a compaction must keep.
+pub(crate) struct Retention {
+    /// The sequence numbers of the open snapshots, in ascending order.
+    pub snapshots: Vec<u64>,
+    /// No older table overlaps the inputs.
+    pub is_bottommost: bool,
+}
+
+/// Reads blocks with ascending offsets.
+struct SequentialReader {
+    file: BlockFile,
+    buffer: Bytes,
+    buffer_offset: usize,
+}
+
+impl SequentialReader {
+    fn read_block(&mut self, handle: BlockHandle) -> Option<Bytes> {
+        let stored_length = handle.length.checked_add(TRAILER_BYTES)?;
+        let start = handle.offset.checked_sub(self.buffer_offset);
+        let start = match start.filter(|start| start.saturating_add(stored_length) <= self.buffer.len()) {
+            Some(start) => start,
+            None => {
+                self.buffer = Bytes::new();
+                self.buffer = self.file.read_ahead(handle.offset, stored_length, READ_BYTES)?;
+                self.buffer_offset = handle.offset;
+                0
+            }
+        };
+        self.file.decode_block(handle, self.buffer.slice(start..start + stored_length), usize::MAX)
+    }
+
+    /// Returns the handles in the blocks of an index.
+    fn read_handles(&mut self, blocks: &[BlockHandle]) -> Option<Vec<BlockHandle>> {
+        let mut handles = Vec::new();
+        for &block in blocks {
+            visit_index_entries(&self.read_block(block)?, |_, handle| {
+                handles.push(handle);
+                Some(())
+            })?;
+        }
+        Some(handles)
+    }
+}
+
+/// The data blocks of one table that have not been read.
+struct TableBlocks {
+    reader: SequentialReader,
+    handles: std::vec::IntoIter<BlockHandle>,
+    /// The sequence number of all entries, if the table was ingested.
+    global_sequence: Option<u64>,
+}
+
+fn read_description(table: &InputTable, uses_direct_io: bool) -> Option<TableDescription> {
+    let description = TableDescription::read_from(&table.path, uses_direct_io)?;
+    (description.is_supported() && description.find_handle("rocksdb.range_del").is_none())
+        .then_some(description)
+}
+
+impl TableBlocks {
+    fn open(table: &InputTable, uses_direct_io: bool) -> Option<Self> {
+        let description = read_description(table, uses_direct_io)?;
+        let global_sequence = description.is_ingested().then_some(table.max_sequence);
+        let (index, is_partitioned) =
+            (description.find_handle("rocksdb.index")?, description.has_index_type(2));
+        let mut reader = SequentialReader { file: description.file, buffer: Bytes::new(), buffer_offset: 0 };
+        let mut handles = reader.read_handles(&[index])?;
+        if is_partitioned {
+            handles = reader.read_handles(&handles)?;
+        }
+        Some(Self { reader, handles: handles.into_iter(), global_sequence })
+    }
+}
+
+/// Iterates over the entries of tables that do not overlap.
+struct RunReader<'a> {
+    /// 0 for the newest run.
+    index: usize,
+    later_tables: &'a [InputTable],
+    table: Option<TableBlocks>,
+    entry: BlockCursor,
+    uses_direct_io: bool,
+}
+
+impl RunReader<'_> {
+    /// Moves to the next entry, and returns whether there is one.
+    #[inline]
+    fn advance_entry(&mut self) -> Option<bool> {
+        Some(self.entry.advance_entry()? || self.read_next_block()?)
+    }
+
+    /// Moves to the first entry of the next block, and returns whether there is one.
+    fn read_next_block(&mut self) -> Option<bool> {
+        self.entry = BlockCursor::default();
+        loop {
+            if let Some(table) = &mut self.table
+                && let Some(handle) = table.handles.next()
+            {
+                self.entry = BlockCursor::new(table.reader.read_block(handle)?)?;
+                return self.entry.advance_entry()?.then_some(true);
+            }
+            self.table = None;
+            let Some(table) = self.later_tables.split_off_first() else { return Some(false) };
+            self.table = Some(TableBlocks::open(table, self.uses_direct_io)?);
+        }
+    }
+
+    /// Returns the key, the sequence number and the value of the current entry.
+    #[inline]
+    fn decode_entry(&self) -> Option<(&[u8], u64, Option<&[u8]>)> {
+        let (key, &suffix) = self.entry.key.split_last_chunk::<KEY_SUFFIX_BYTES>()?;
+        let sequence = self.table.as_ref()?.global_sequence.unwrap_or(u64::from_le_bytes(suffix) >> 8);
+        match suffix[0] {
+            VALUE_TYPE => Some((key, sequence, Some(self.entry.get_value()))),
+            DELETION_TYPE => Some((key, sequence, None)),
+            _ => None,
+        }
+    }
+
+    #[inline]
+    fn precedes(&self, other: &Self) -> bool {
+        (self.entry.get_user_key(), self.index) < (other.entry.get_user_key(), other.index)
+    }
+}
+
+/// Restores the descending order of `readers` after a change of the last one.
+#[inline]
+#[expect(clippy::vec_box, reason = "a swap of boxes is cheaper")]
+fn sort_last_reader(readers: &mut Vec<Box<RunReader<'_>>>) {
+    let mut index = readers.len() - 1;
+    while index > 0 && readers[index - 1].precedes(&readers[index]) {
+        readers.swap(index - 1, index);
+        index -= 1;
+    }
+}
+
+/// Calls `write_entry` with the key, the sequence number and the value of each entry that `retention` keeps, and `record_input`
+/// with the size of each entry that it reads. `runs` are ordered from the newest to the oldest. Returns the number of those entries.
+pub(crate) fn merge_tables(
+    runs: &[Vec<InputTable>],
+    retention: &Retention,
+    uses_direct_io: bool,
+    mut record_input: impl FnMut(usize) -> Option<()>,
+    mut write_entry: impl FnMut(&[u8], u64, Option<&[u8]>) -> Option<()>,
+) -> Option<u64> {
+    // A later table must not decline after most of the work is done.
+    let mut later_tables = runs.iter().flat_map(|run| run.iter().skip(1));
+    later_tables.try_for_each(|table| read_description(table, uses_direct_io).map(drop))?;
+    let mut readers = Vec::new();
+    for (index, later_tables) in runs.iter().enumerate() {
+        let mut reader =
+            RunReader { index, later_tables, table: None, entry: BlockCursor::default(), uses_direct_io };
+        if reader.read_next_block()? {
+            readers.push(Box::new(reader));
+            sort_last_reader(&mut readers);
+        }
+    }
+    let (mut last_key, mut last_snapshot_index, mut entry_count) = (Vec::new(), usize::MAX, 0);
+    while let Some(reader) = readers.last_mut() {
+        let (key, sequence, value) = reader.decode_entry()?;
+        record_input(key.len() + value.map_or(0, <[u8]>::len))?;
+        entry_count += 1;
+        // The oldest snapshot that sees this entry. If that also sees a newer version, no reader sees this one.
+        let snapshot_index = retention.snapshots.partition_point(|&snapshot| snapshot < sequence);
+        if snapshot_index != last_snapshot_index || key != last_key {
+            last_snapshot_index = snapshot_index;
+            key.clone_into(&mut last_key);
+            if !retention.is_bottommost || snapshot_index > 0 {
+                write_entry(key, sequence, value)?;
+            } else if value.is_some() {
+                // No version is older, and 0 compresses best.
+                write_entry(key, 0, value)?;
+            }
+        }
+        if reader.advance_entry()? {
+            sort_last_reader(&mut readers);
+        } else {
+            readers.pop();
+        }
+    }
+    Some(entry_count)
+}
