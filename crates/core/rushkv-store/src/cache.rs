@@ -4,9 +4,10 @@ use std::hash::BuildHasher;
 
 use foldhash::fast::FixedState;
 use rushkv_commands::{Header, Key, Keyspace, Mutation};
-use rushkv_types::Version;
 use rushkv_types::storage::StorageResult;
+use rushkv_types::{Version, prefetch_start, prefetch_value};
 
+use crate::elements::Elements;
 use crate::garbage::Garbage;
 use crate::object::{Object, Workspace};
 use crate::payload::{PartitionState, Payload};
@@ -16,6 +17,9 @@ use crate::table::{Shard, Table};
 /// The number of segments of a large collection that one eviction step examines.
 const SEGMENTS_PER_STEP: usize = 16;
 
+/// Eviction prefetches the allocations of the object this many buckets ahead, and those of its chunk at half the distance.
+const PREFETCH_BUCKETS: usize = 16;
+
 /// The cached objects of one keyspace.
 #[derive(Default)]
 struct ObjectSet {
@@ -23,6 +27,23 @@ struct ObjectSet {
     object_bytes: usize,
     /// Every existing key has an object, so a key without one is absent and needs no load.
     is_complete: bool,
+}
+
+impl ObjectSet {
+    /// Prefetches what later steps of the eviction read or free. The processor's cache has none of it.
+    #[inline]
+    fn prefetch_for_eviction(&self) {
+        if let Some(object) = self.table.get_entry_ahead(PREFETCH_BUCKETS) {
+            prefetch_start(object.get_bytes(), 1);
+            object.elements.as_deref().into_iter().for_each(prefetch_value);
+        }
+        let object =
+            self.table.get_entry_ahead(PREFETCH_BUCKETS / 2).filter(|object| !object.is_referenced.get());
+        object
+            .and_then(|object| object.elements.as_deref())
+            .into_iter()
+            .for_each(Elements::prefetch_for_drop);
+    }
 }
 
 /// Locates the bucket of a key in one [`Cache`].
@@ -165,6 +186,7 @@ impl Cache {
     pub fn run_eviction_step(&mut self, horizon: Horizon, workspace: &Workspace) -> EvictionStep {
         let set = &mut self.sets[self.hand_index];
         let mut step = EvictionStep { cost: 1, ..EvictionStep::default() };
+        set.prefetch_for_eviction();
         if let Some(object) = set.table.get_hand_entry() {
             let byte_count = object.get_byte_count();
             if let Some(elements) =

@@ -13,7 +13,7 @@
 
 use std::cmp::Ordering;
 
-use rushkv_types::{Version, prefetch_value};
+use rushkv_types::{Version, prefetch_start, prefetch_value};
 
 /// The knowledge about one element key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -169,6 +169,13 @@ impl Chunk {
         prefetch_value(&self.slots[self.slots.len().saturating_sub(64)..]);
         let compared_bytes = if self.bytes.len() <= 1024 { 1024 } else { 128 };
         prefetch_value(&self.bytes[self.bytes.len().saturating_sub(compared_bytes)..]);
+    }
+
+    /// Prefetches the start of each allocation, to which the allocator writes when it frees it.
+    #[inline]
+    pub fn prefetch_for_drop(&self) {
+        prefetch_start(&self.slots[..], 1);
+        prefetch_start(&self.bytes[..], 1);
     }
 
     pub fn get_live_bytes(&self) -> usize {

@@ -110,6 +110,11 @@ impl Elements {
         &self.find_segment(Unbounded).chunk
     }
 
+    #[inline]
+    pub fn prefetch_for_drop(&self) {
+        self.first.chunk.prefetch_for_drop();
+    }
+
     pub fn get_segment_count(&self) -> usize {
         1 + self.tree.as_ref().map_or(0, |tree| tree.segments.get_segment_count())
     }

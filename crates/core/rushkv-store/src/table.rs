@@ -80,6 +80,12 @@ impl<T> Table<T> {
         self.shards[self.hand.0].get_bucket_mut(self.hand.1).map(|entry| &mut entry.1)
     }
 
+    /// Returns the entry `distance` buckets ahead of the clock hand in its shard, if that bucket is occupied.
+    #[inline]
+    pub fn get_entry_ahead(&self, distance: usize) -> Option<&T> {
+        self.shards[self.hand.0].get_bucket(self.hand.1 + distance).map(|entry| &entry.1)
+    }
+
     /// Removes the entry that [`Self::get_hand_entry`] returned.
     pub fn remove_hand_entry(&mut self) -> T {
         let Ok(entry) = self.shards[self.hand.0].get_bucket_entry(self.hand.1) else {

@@ -1,6 +1,6 @@
 //! The threads that run compactions, and the state of the tree that they share with writers.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::io;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Condvar, Mutex, MutexGuard};
@@ -21,7 +21,7 @@ use super::pacing::Pacer;
 use super::picker::{Compaction, MAX_BACKLOG_RUNS, MAX_RUNS, MIN_GARBAGE_BYTES, Picker, PickerLimits};
 use super::reclaim::TableReclaimer;
 use super::shards::{Boundaries, Table};
-use super::tables::TableReader;
+use super::tables::{TableReader, read_max_value_bytes};
 use super::{EngineSettings, convert_error, lock_mutex};
 
 pub(super) const THREAD_COUNT: usize = 4;
@@ -45,11 +45,12 @@ const POLL_INTERVAL: Duration = Duration::from_secs(1);
 const CONFLICT_DELAY: Duration = Duration::from_millis(100);
 const ERROR_DELAY: Duration = Duration::from_secs(5);
 
-/// How a write is divided into tables.
+/// How a write is divided into tables, and the estimate of its garbage, which is still empty.
 pub(super) struct WriteLayout {
     pub boundaries: Boundaries,
     /// `None` for a single table: while level 0 has a table of several shards, all new ones enter it.
     pub table_bytes: Option<u64>,
+    pub garbage: WriteGarbage,
 }
 
 pub(super) struct Job {
@@ -114,7 +115,7 @@ impl Compactor {
         marker: Arc<Mutex<ManifestMarker>>,
         thread_count: usize,
     ) -> io::Result<Self> {
-        let tables = list_tables(database, &[]).map_err(io::Error::other)?;
+        let tables = list_tables(database, &[], &[]).map_err(io::Error::other)?;
         let boundaries = Boundaries::from_tables(&tables);
         let garbage = GarbageLedger::estimate_from_tables(database, &tables, &boundaries);
         let (jobs, resumes_at) = (Vec::new(), None);
@@ -148,7 +149,11 @@ impl Compactor {
         let mut level_zero = state.tables.iter().take_while(|table| table.level == 0);
         let is_sharded = level_zero.all(|table| state.boundaries.count_crossings(table) == 0);
         let table_bytes = self.tree.settings.compute_table_bytes(&state.tables);
-        WriteLayout { boundaries: state.boundaries.clone(), table_bytes: is_sharded.then_some(table_bytes) }
+        WriteLayout {
+            boundaries: state.boundaries.clone(),
+            table_bytes: is_sharded.then_some(table_bytes),
+            garbage: WriteGarbage::new(state.boundaries.clone(), &state.tables),
+        }
     }
 
     /// Records a finished write.
@@ -198,10 +203,20 @@ impl Drop for Compactor {
     }
 }
 
-fn list_tables(database: &DB, jobs: &[Arc<Job>]) -> Result<Vec<Table>, rust_rocksdb::Error> {
+fn list_tables(
+    database: &DB,
+    old_tables: &[Table],
+    jobs: &[Arc<Job>],
+) -> Result<Vec<Table>, rust_rocksdb::Error> {
     let busy_names: HashSet<_> = jobs.iter().flat_map(|job| &job.compaction.input_names).collect();
+    let old_sizes: HashMap<_, _> =
+        old_tables.iter().map(|table| (&table.name, table.max_value_bytes)).collect();
+    let read_size = |name: &str| read_max_value_bytes(&database.path().join(name.trim_start_matches('/')));
     let tables = database.live_files()?.into_iter().map(|file| Table {
         is_busy: busy_names.contains(&file.name),
+        max_value_bytes: (old_sizes.get(&file.name).copied())
+            .or_else(|| read_size(&file.name))
+            .unwrap_or(usize::MAX),
         name: file.name,
         level: file.level as usize,
         byte_count: file.size as u64,
@@ -218,7 +233,7 @@ impl Tree {
     }
 
     fn refresh_state(&self, state: &mut State) {
-        match list_tables(self.database, &state.jobs) {
+        match list_tables(self.database, &state.tables, &state.jobs) {
             Ok(tables) => state.tables = tables,
             Err(error) => tracing::warn!(%error, "cannot list the tables"),
         }

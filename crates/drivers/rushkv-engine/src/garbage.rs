@@ -4,15 +4,16 @@ use std::collections::VecDeque;
 
 use rushkv_types::storage::{Engine, WriteBatch};
 use rust_rocksdb::DB;
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::RocksEngine;
 use super::garbage_file::read_estimates;
 use super::read::estimate_size;
 use super::shards::{Boundaries, Table};
-use super::tables::{Deletions, read_deletions};
+use super::tables::{Deletions, count_shared_bytes, read_deletions};
 
-/// Each sample stands for this fraction of the operations before it, so 10,000 need about 20 reads.
-const SAMPLE_DIVISOR: u64 = 2;
+/// Each part of a write reads this many of the keys that it deletes in a shard, and as many of those that it sets.
+const SAMPLE_COUNT: usize = 5;
 /// The sequence number and the lengths of a stored entry.
 const ENTRY_OVERHEAD_BYTES: usize = 11;
 /// A sample would miss a few values of this size among many small ones, so they are searched for.
@@ -26,24 +27,6 @@ const MAX_OVERWRITE_MISS_COUNT: usize = 32;
 const PROBE_KEY_BYTES: usize = 128;
 /// At a start, the size of only this many deleted ranges per table is measured.
 const MAX_MEASURED_RANGES: usize = 256;
-
-/// Selects a logarithmic sample. The mean size of an entry would miss a few large values among many small ones.
-#[derive(Clone, Copy, Default)]
-struct Sampler {
-    total_count: u64,
-    sampled_count: u64,
-}
-
-impl Sampler {
-    /// Counts one operation. If it is sampled, returns the number of operations for which it stands.
-    fn count_operation(&mut self) -> Option<u64> {
-        self.total_count += 1;
-        let weight = self.total_count - self.sampled_count;
-        (weight > self.sampled_count / SAMPLE_DIVISOR)
-            .then(|| self.sampled_count = self.total_count)
-            .map(|()| weight)
-    }
-}
 
 /// What a search for large values may still spend.
 struct SearchBudget {
@@ -65,7 +48,7 @@ struct LargeValueSearch<'a> {
     engine: &'a RocksEngine,
     budget: &'a mut SearchBudget,
     are_writers_held: &'a dyn Fn() -> bool,
-    record_value: &'a mut dyn FnMut(&[u8], usize),
+    record_value: &'a mut dyn FnMut(usize),
 }
 
 impl LargeValueSearch<'_> {
@@ -92,7 +75,7 @@ impl LargeValueSearch<'_> {
             && let Some(byte_count) = self.engine.measure_value(key)
             && byte_count >= LARGE_VALUE_BYTES
         {
-            (self.record_value)(key, byte_count);
+            (self.record_value)(byte_count);
             return true;
         }
         false
@@ -103,20 +86,21 @@ impl LargeValueSearch<'_> {
 pub(super) struct WriteGarbage {
     boundaries: Boundaries,
     shard_bytes: Vec<u64>,
-    /// The shard of the latest operation, and its samplers for deletions and for puts.
-    shard_index: usize,
-    samplers: [Sampler; 2],
+    /// Whether each shard may have a value of [`LARGE_VALUE_BYTES`].
+    has_large_values: Vec<bool>,
     /// The searches among deleted and among overwritten keys.
     searches: [SearchBudget; 2],
 }
 
 impl WriteGarbage {
-    pub fn new(boundaries: Boundaries) -> Self {
+    pub fn new(boundaries: Boundaries, tables: &[Table]) -> Self {
+        let has_large_value = |shard: &Vec<(&Table, u64)>| {
+            shard.iter().any(|(table, _)| table.max_value_bytes >= LARGE_VALUE_BYTES)
+        };
         Self {
             shard_bytes: vec![0; boundaries.0.len() + 1],
+            has_large_values: boundaries.group_tables(tables).iter().map(has_large_value).collect(),
             boundaries,
-            shard_index: 0,
-            samplers: Default::default(),
             searches: [usize::MAX, MAX_OVERWRITE_MISS_COUNT]
                 .map(|miss_count| SearchBudget { probe_count: MAX_PROBE_COUNT, miss_count }),
         }
@@ -137,38 +121,42 @@ impl WriteGarbage {
                 self.shard_bytes[index] += engine.estimate_size(&part.start, &part.end);
             }
         }
-        for (budget, is_put) in self.searches.iter_mut().zip([false, true]) {
+        for is_put in [false, true] {
             let operations = batch.iter_operations().filter(|(_, value)| value.is_some() == is_put);
             let keys: Vec<_> = operations.map(|(key, _)| key).collect();
-            let record_value = &mut |key: &[u8], byte_count| {
-                self.shard_bytes[self.boundaries.find_shard(key)] += byte_count as u64
-            };
-            let mut search = LargeValueSearch { engine, budget, are_writers_held, record_value };
-            search.bisect_keys(&keys);
-            if let Some(key) = keys.last() {
-                search.probe_value(key);
+            let mut keys = &keys[..];
+            while let Some(index) = keys.first().map(|key| self.boundaries.find_shard(key)) {
+                let count = keys.partition_point(|key| !self.boundaries.is_beyond_shard(index, key));
+                let shard_keys = keys.split_off(..count).expect("the count is within the keys");
+                let budget = &mut self.searches[usize::from(is_put)];
+                if self.has_large_values[index] {
+                    let record_value = &mut |byte_count| self.shard_bytes[index] += byte_count as u64;
+                    let mut search = LargeValueSearch { engine, budget, are_writers_held, record_value };
+                    search.bisect_keys(shard_keys);
+                    search.probe_value(shard_keys[count - 1]);
+                }
+                let max_value_bytes = if budget.probe_count > 0 { LARGE_VALUE_BYTES } else { usize::MAX };
+                self.shard_bytes[index] += sample_garbage(engine, shard_keys, is_put, max_value_bytes);
             }
-        }
-        let mut previous_key = &[][..];
-        for (key, value) in batch.iter_operations() {
-            if self.boundaries.is_beyond_shard(self.shard_index, key) {
-                (self.shard_index, self.samplers) = (self.boundaries.find_shard(key), Default::default());
-            }
-            if let Some(weight) = self.samplers[usize::from(value.is_some())].count_operation()
-                && let Some(old_bytes) = engine.measure_value(key)
-                && !(self.searches[usize::from(value.is_some())].probe_count > 0
-                    && old_bytes >= LARGE_VALUE_BYTES)
-            {
-                let shared_bytes =
-                    key.iter().zip(previous_key).take_while(|(left, right)| left == right).count();
-                // A deletion is garbage too.
-                let key_bytes =
-                    (key.len() - shared_bytes + ENTRY_OVERHEAD_BYTES) * (1 + usize::from(value.is_none()));
-                self.shard_bytes[self.shard_index] += weight * (key_bytes + old_bytes) as u64;
-            }
-            previous_key = key;
         }
     }
+}
+
+/// Estimates the garbage that a write of `keys` makes, from the stored values of some. Those from `max_value_bytes` on are ignored.
+fn sample_garbage(engine: &RocksEngine, keys: &[&[u8]], is_put: bool, max_value_bytes: usize) -> u64 {
+    let sample_chunk = |keys: &[&[u8]]| {
+        // A fixed position could coincide with the period of equal collections.
+        let index = xxh3_64(keys[0]) as usize % keys.len();
+        let old_bytes =
+            engine.measure_value(keys[index]).filter(|&byte_count| byte_count < max_value_bytes)?;
+        let shared_bytes =
+            index.checked_sub(1).map_or(0, |previous| count_shared_bytes(keys[previous], keys[index]));
+        // A deletion is garbage too.
+        let key_bytes =
+            (keys[index].len() - shared_bytes + ENTRY_OVERHEAD_BYTES) * (1 + usize::from(!is_put));
+        Some((keys.len() * (key_bytes + old_bytes)) as u64)
+    };
+    keys.chunks(keys.len().div_ceil(SAMPLE_COUNT)).filter_map(sample_chunk).sum()
 }
 
 /// The garbage in the tables.
@@ -293,7 +281,7 @@ mod tests {
         for sequence in [5, 7] {
             ledger.add_write(
                 sequence,
-                WriteGarbage { shard_bytes: vec![1], ..WriteGarbage::new(Boundaries::default()) },
+                WriteGarbage { shard_bytes: vec![1], ..WriteGarbage::new(Boundaries::default(), &[]) },
             );
         }
         for (oldest_sequence, expected_bytes) in [(Some(4), 0), (Some(5), 1), (None, 2)] {

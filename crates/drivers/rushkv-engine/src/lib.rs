@@ -36,7 +36,6 @@ use rushkv_types::storage::{
 use rust_rocksdb::{DB, LogLevel, Options, Snapshot};
 
 use self::compactor::{Compactor, WriteLayout};
-use self::garbage::WriteGarbage;
 use self::manifest::ManifestMarker;
 use self::pacing::{Pacer, WritePacing};
 pub use self::salvage::remove_lost_tables;
@@ -168,8 +167,7 @@ impl Engine for RocksEngine {
         let direct_write_bytes = self.uses_direct_io.then_some(WRITEBACK_BYTES);
         let pacing = Some(WritePacing::start(&self.pacer));
         let origin = TableOrigin::Checkpoint;
-        let WriteLayout { boundaries, table_bytes } = self.get_compactor().get_layout();
-        let mut garbage = WriteGarbage::new(boundaries.clone());
+        let WriteLayout { boundaries, table_bytes, mut garbage } = self.get_compactor().get_layout();
         let (boundaries, table_bytes) =
             table_bytes.map_or((Boundaries::default(), u64::MAX), |size| (boundaries, size));
         let mut measured_parts = |append_part: AppendPart<'_>| {

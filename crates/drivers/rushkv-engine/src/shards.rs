@@ -24,6 +24,8 @@ pub(super) struct Table {
     pub entry_count: u64,
     pub first_key: Vec<u8>,
     pub last_key: Vec<u8>,
+    /// Is `usize::MAX` if it is unknown.
+    pub max_value_bytes: usize,
     /// A compaction in progress reads it.
     pub is_busy: bool,
 }
@@ -161,7 +163,7 @@ pub(super) mod tests {
             entry_count: byte_count / 100,
             first_key: vec![first_key],
             last_key: vec![last_key],
-            is_busy: false,
+            ..Table::default()
         }
     }
 

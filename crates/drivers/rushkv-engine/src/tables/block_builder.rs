@@ -16,7 +16,7 @@ pub(super) fn push_varint(bytes: &mut Vec<u8>, mut value: u64) {
 
 /// Returns the length of the longest common prefix.
 #[inline]
-pub(super) fn count_shared_bytes(left: &[u8], right: &[u8]) -> usize {
+pub(crate) fn count_shared_bytes(left: &[u8], right: &[u8]) -> usize {
     let mut count = 0;
     for (left, right) in left.as_chunks().0.iter().zip(right.as_chunks().0) {
         let difference = u64::from_le_bytes(*left) ^ u64::from_le_bytes(*right);

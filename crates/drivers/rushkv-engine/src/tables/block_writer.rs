@@ -16,7 +16,6 @@ use crate::table_file::TableFile;
 const EXTENDED_MAGIC_NUMBER: [u8; 4] = [0x3e, 0, 0x7a, 0];
 /// A block is stored compressed if that saves this fraction of it.
 const MIN_SAVING_DIVISOR: usize = 8;
-const LZ4_ACCELERATION: i32 = 1;
 
 /// See the module documentation.
 pub(super) struct BlockWriter {
@@ -37,8 +36,7 @@ fn compress_block(block: &[u8], output: &mut Vec<u8>) -> bool {
     // SAFETY: both lengths are those of their buffers, and the call initializes as many bytes as it returns.
     unsafe {
         let (source, destination) = (block.as_ptr().cast(), output.spare_capacity_mut().as_mut_ptr().cast());
-        let length =
-            lz4_sys::LZ4_compress_fast(source, destination, input_length, max_length, LZ4_ACCELERATION);
+        let length = lz4_sys::LZ4_compress_default(source, destination, input_length, max_length);
         output.set_len(output.len() + length as usize);
         length > 0 && output.len() <= block.len() - block.len() / MIN_SAVING_DIVISOR
     }

@@ -84,6 +84,7 @@ pub(crate) struct TableBuilder {
     range_count: u64,
     key_bytes: u64,
     value_bytes: u64,
+    max_value_bytes: usize,
 }
 
 fn append_suffix(key: &[u8], suffix: u64) -> Vec<u8> {
@@ -135,6 +136,7 @@ impl TableBuilder {
             range_count: 0,
             key_bytes: 0,
             value_bytes: 0,
+            max_value_bytes: 0,
         }
     }
 
@@ -202,6 +204,7 @@ impl TableBuilder {
         self.deletion_count += u64::from(value.is_none());
         self.key_bytes += (key.len() + size_of_val(&suffix)) as u64;
         self.value_bytes += bytes.len() as u64;
+        self.max_value_bytes = self.max_value_bytes.max(bytes.len());
         Ok(())
     }
 
@@ -323,6 +326,7 @@ impl TableBuilder {
             ("original.file.number", 1),
             ("raw.key.size", self.key_bytes),
             ("raw.value.size", self.value_bytes),
+            ("rushkv.max.value.size", self.max_value_bytes as u64),
             ("tail.start.offset", data_bytes),
         ];
         let encode_number = |(name, number)| {

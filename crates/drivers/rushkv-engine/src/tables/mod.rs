@@ -29,12 +29,13 @@ use rust_rocksdb::{ColumnFamilyMetaDataOptions, DB};
 use self::block::ReadMode;
 
 pub(super) use self::block::{FORMAT_VERSION, read_format_version};
+pub(super) use self::block_builder::count_shared_bytes;
 pub(super) use self::builder::{TableBuilder, TableOrigin, TableSummary};
 use self::cursor::merge_runs;
 pub use self::fuzzing::TableFuzzer;
 pub(super) use self::intact_blocks::IntactBlocks;
 pub(super) use self::merge::{InputTable, Retention, merge_tables};
-pub(super) use self::table::{Deletions, merge_ranges, read_deletions};
+pub(super) use self::table::{Deletions, merge_ranges, read_deletions, read_max_value_bytes};
 use self::table::{MetadataBudget, Table};
 use self::table_set::{Run, TableSet};
 use super::descriptors::{DescriptorLimits, DescriptorPool};

@@ -332,6 +332,11 @@ pub(crate) fn read_deletions(path: &Path) -> Option<Deletions> {
     Some(Deletions { deletion_count, value_count, ranges: description.read_deleted_ranges()? })
 }
 
+/// Returns the size of the largest value of the table at `path`. RocksDB's own builder does not record it.
+pub(crate) fn read_max_value_bytes(path: &Path) -> Option<usize> {
+    TableDescription::read_from(path, false)?.find_number("rocksdb.rushkv.max.value.size")
+}
+
 impl OpenTable {
     fn open(
         description: TableDescription,

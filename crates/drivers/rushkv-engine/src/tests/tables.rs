@@ -9,7 +9,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::{RocksEngine, build_key, list_files, open_engine, write_value};
 use crate::garbage::WriteGarbage;
-use crate::shards::Boundaries;
+use crate::shards::{Boundaries, Table};
 
 #[test]
 fn long_keys_within_a_deleted_range_are_divided_among_tables() {
@@ -177,7 +177,12 @@ fn count_probes(name_bytes: usize, held_from_probe: usize) -> usize {
     engine.write_batch(&build_batch(Some(&vec![0; 128 << 10]))).unwrap();
     let probe_count = Cell::new(0);
     let are_writers_held = || probe_count.replace(probe_count.get() + 1) + 1 >= held_from_probe;
-    WriteGarbage::new(Boundaries::default()).record_batch(&engine, &build_batch(None), &are_writers_held);
+    let tables = [Table { max_value_bytes: usize::MAX, ..Table::default() }];
+    WriteGarbage::new(Boundaries::default(), &tables).record_batch(
+        &engine,
+        &build_batch(None),
+        &are_writers_held,
+    );
     probe_count.get()
 }
 
