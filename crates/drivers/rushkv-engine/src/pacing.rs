@@ -38,6 +38,7 @@ impl RateClock {
 pub(super) struct PacerState {
     pub debt: Debt,
     compaction_clock: RateClock,
+    last_write_start: Instant,
 }
 
 #[derive(Clone)]
@@ -51,7 +52,11 @@ impl Pacer {
     pub fn new() -> Self {
         let now = Instant::now();
         let debt = Debt::new(now);
-        let state = Arc::new(Mutex::new(PacerState { debt, compaction_clock: RateClock(now) }));
+        let state = Arc::new(Mutex::new(PacerState {
+            debt,
+            compaction_clock: RateClock(now),
+            last_write_start: now,
+        }));
         Self { state, backlog_end: Arc::default() }
     }
 
@@ -77,12 +82,18 @@ pub(super) struct WritePacing<'a> {
     clock: RateClock,
     byte_count: u64,
     charged_bytes: u64,
+    /// The write leaves `SCHED_IDLE` once it has taken half of the interval between writes. Otherwise busy cores could delay
+    /// it until clients wait for it.
+    idle_deadline: Instant,
     priority: Option<IdlePriority>,
 }
 
 impl<'a> WritePacing<'a> {
     pub fn start(pacer: &'a Pacer) -> Self {
-        Self { pacer, clock: RateClock(Instant::now()), byte_count: 0, charged_bytes: 0, priority: None }
+        let now = Instant::now();
+        let idle_deadline =
+            now + (now - std::mem::replace(&mut pacer.lock_state().last_write_start, now)) / 2;
+        Self { pacer, clock: RateClock(now), byte_count: 0, charged_bytes: 0, idle_deadline, priority: None }
     }
 
     /// Records that the tables have reached `byte_count` bytes, and sleeps if that exceeds the rate.
@@ -101,7 +112,7 @@ impl<'a> WritePacing<'a> {
         state.debt.record_write(step_bytes);
         let rate = state.debt.get_max_write_rate();
         drop(state);
-        IdlePriority::update(&mut self.priority, !self.pacer.are_writers_held());
+        IdlePriority::update(&mut self.priority, now < self.idle_deadline && !self.pacer.are_writers_held());
         sleep(self.clock.charge_bytes(step_bytes, rate, now));
     }
 }

@@ -99,6 +99,11 @@ impl FetchedBlocks {
         self.blocks.iter_mut().find(|(each, _)| *each == id).map(|(_, state)| state)
     }
 
+    /// Returns the number of blocks that have been inserted or requested.
+    pub fn get_block_count(&self) -> usize {
+        self.blocks.len()
+    }
+
     /// Keeps a decoded block for the next attempt.
     pub fn insert_block(&mut self, id: BlockId, bytes: Bytes) {
         self.blocks.push((id, BlockState::Decoded(bytes)));

@@ -22,7 +22,7 @@ pub(super) const MAGIC_NUMBER: u64 = 0x88e2_41b7_85f4_cff7;
 pub(super) const FOOTER_BYTES: usize = 53;
 pub(super) const XXH3_CHECKSUM: u8 = 4;
 /// The type of compression, and the checksum.
-pub(super) const TRAILER_BYTES: usize = 5;
+const TRAILER_BYTES: usize = 5;
 pub(super) const NO_COMPRESSION: u8 = 0;
 pub(super) const LZ4_COMPRESSION: u8 = 4;
 /// The higher bits of the restart count select other layouts.
@@ -32,6 +32,9 @@ pub(super) const KEY_SUFFIX_BYTES: usize = 8;
 pub(super) const DELETION_TYPE: u8 = 0;
 pub(super) const VALUE_TYPE: u8 = 1;
 pub(super) const RANGE_DELETION_TYPE: u8 = 15;
+
+/// The size of the buffer of a [`SequentialReader`].
+const READ_AHEAD_BYTES: usize = 256 << 10;
 
 /// What a scan may wait for.
 pub(super) enum ReadMode<'a> {
@@ -179,7 +182,7 @@ impl BlockFile {
     }
 
     /// Verifies the stored `bytes` of a block, and decompresses them to at most `max_bytes`.
-    pub fn decode_block(
+    fn decode_block(
         &self,
         BlockHandle { offset, length }: BlockHandle,
         mut bytes: Bytes,
@@ -196,18 +199,40 @@ impl BlockFile {
         }
     }
 
-    /// Returns at least `min_length` bytes from `offset` on, and up to `max_length` if the file has them.
-    pub fn read_ahead(&self, offset: usize, min_length: usize, max_length: usize) -> Option<Bytes> {
-        let available_length = self.byte_count.checked_sub(offset).filter(|&length| length >= min_length)?;
-        self.read_bytes(offset, max_length.clamp(min_length, available_length), 0)
-    }
-
     fn read_bytes(&self, offset: usize, length: usize, flags: libc::c_int) -> Option<Bytes> {
         let mut read = BlockRead::new(offset, length, self.alignment);
         let (destination, iov_len, offset) = read.get_arguments();
         let vector = libc::iovec { iov_base: destination.cast(), iov_len };
         // SAFETY: the call has the arguments of `read`.
         unsafe { read.finish_read(libc::preadv2(self.file.as_raw_fd(), &vector, 1, offset as i64, flags)) }
+    }
+}
+
+/// Reads blocks of one file with ascending offsets, many with one system call.
+#[derive(Default)]
+pub(super) struct SequentialReader {
+    buffer: Bytes,
+    buffer_offset: usize,
+}
+
+impl SequentialReader {
+    /// Returns the verified and decompressed contents of a block.
+    pub fn read_block(&mut self, file: &BlockFile, handle: BlockHandle) -> Option<Bytes> {
+        let available_bytes = file.byte_count.checked_sub(handle.offset)?;
+        let stored_bytes =
+            handle.length.checked_add(TRAILER_BYTES).filter(|&bytes| bytes <= available_bytes)?;
+        if stored_bytes >= READ_AHEAD_BYTES {
+            return file.read_block(handle, &mut ReadMode::Blocking);
+        }
+        if handle.offset < self.buffer_offset
+            || handle.offset + stored_bytes > self.buffer_offset + self.buffer.len()
+        {
+            self.buffer = Bytes::new();
+            self.buffer = file.read_bytes(handle.offset, READ_AHEAD_BYTES.min(available_bytes), 0)?;
+            self.buffer_offset = handle.offset;
+        }
+        let start = handle.offset - self.buffer_offset;
+        file.decode_block(handle, self.buffer.slice(start..start + stored_bytes), usize::MAX)
     }
 }
 

@@ -2,16 +2,11 @@
 
 use std::path::PathBuf;
 
-use bytes::Bytes;
-
 use super::block::{
-    BlockCursor, BlockFile, BlockHandle, DELETION_TYPE, KEY_SUFFIX_BYTES, TRAILER_BYTES, VALUE_TYPE,
+    BlockCursor, BlockFile, BlockHandle, DELETION_TYPE, KEY_SUFFIX_BYTES, SequentialReader, VALUE_TYPE,
     visit_index_entries,
 };
 use super::table::TableDescription;
-
-/// Each run has a buffer of this size.
-const READ_BYTES: usize = 256 << 10;
 
 /// One input of a compaction.
 pub(crate) struct InputTable {
@@ -28,44 +23,9 @@ pub(crate) struct Retention {
     pub is_bottommost: bool,
 }
 
-/// Reads blocks with ascending offsets.
-struct SequentialReader {
-    file: BlockFile,
-    buffer: Bytes,
-    buffer_offset: usize,
-}
-
-impl SequentialReader {
-    fn read_block(&mut self, handle: BlockHandle) -> Option<Bytes> {
-        let stored_length = handle.length.checked_add(TRAILER_BYTES)?;
-        let start = handle.offset.checked_sub(self.buffer_offset);
-        let start = match start.filter(|start| start.saturating_add(stored_length) <= self.buffer.len()) {
-            Some(start) => start,
-            None => {
-                self.buffer = Bytes::new();
-                self.buffer = self.file.read_ahead(handle.offset, stored_length, READ_BYTES)?;
-                self.buffer_offset = handle.offset;
-                0
-            }
-        };
-        self.file.decode_block(handle, self.buffer.slice(start..start + stored_length), usize::MAX)
-    }
-
-    /// Returns the handles in the blocks of an index.
-    fn read_handles(&mut self, blocks: &[BlockHandle]) -> Option<Vec<BlockHandle>> {
-        let mut handles = Vec::new();
-        for &block in blocks {
-            visit_index_entries(&self.read_block(block)?, |_, handle| {
-                handles.push(handle);
-                Some(())
-            })?;
-        }
-        Some(handles)
-    }
-}
-
 /// The data blocks of one table that have not been read.
 struct TableBlocks {
+    file: BlockFile,
     reader: SequentialReader,
     handles: std::vec::IntoIter<BlockHandle>,
     /// The sequence number of all entries, if the table was ingested.
@@ -78,18 +38,28 @@ fn read_description(table: &InputTable, uses_direct_io: bool) -> Option<TableDes
         .then_some(description)
 }
 
+/// Returns the handles in the `blocks` of an index.
+fn read_handles(file: &BlockFile, blocks: &[BlockHandle]) -> Option<Vec<BlockHandle>> {
+    let (mut reader, mut handles) = (SequentialReader::default(), Vec::new());
+    for &block in blocks {
+        visit_index_entries(&reader.read_block(file, block)?, |_, handle| {
+            handles.push(handle);
+            Some(())
+        })?;
+    }
+    Some(handles)
+}
+
 impl TableBlocks {
     fn open(table: &InputTable, uses_direct_io: bool) -> Option<Self> {
         let description = read_description(table, uses_direct_io)?;
         let global_sequence = description.is_ingested().then_some(table.max_sequence);
-        let (index, is_partitioned) =
-            (description.find_handle("rocksdb.index")?, description.has_index_type(2));
-        let mut reader = SequentialReader { file: description.file, buffer: Bytes::new(), buffer_offset: 0 };
-        let mut handles = reader.read_handles(&[index])?;
-        if is_partitioned {
-            handles = reader.read_handles(&handles)?;
+        let mut handles = read_handles(&description.file, &[description.find_handle("rocksdb.index")?])?;
+        if description.has_index_type(2) {
+            handles = read_handles(&description.file, &handles)?;
         }
-        Some(Self { reader, handles: handles.into_iter(), global_sequence })
+        let (file, reader) = (description.file, SequentialReader::default());
+        Some(Self { file, reader, handles: handles.into_iter(), global_sequence })
     }
 }
 
@@ -117,7 +87,7 @@ impl RunReader<'_> {
             if let Some(table) = &mut self.table
                 && let Some(handle) = table.handles.next()
             {
-                self.entry = BlockCursor::new(table.reader.read_block(handle)?)?;
+                self.entry = BlockCursor::new(table.reader.read_block(&table.file, handle)?)?;
                 return self.entry.advance_entry()?.then_some(true);
             }
             self.table = None;

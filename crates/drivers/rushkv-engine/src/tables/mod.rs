@@ -107,8 +107,11 @@ impl TableReader {
         self.tables.read().unwrap_or_else(PoisonError::into_inner).clone()
     }
 
-    /// Returns the runs of `database`. They share the tables that `old_tables` already has.
+    /// Returns the runs of `database`. They share the tables that `old_tables` already has. A new table among the keys that loads
+    /// have needed is opened here, so that no load waits for that.
     fn list_runs(&self, database: &DB, old_tables: &TableSet) -> Vec<Run> {
+        let open_tables: Vec<_> =
+            old_tables.iter_tables().filter(|table| table.get_open_table().is_some()).collect();
         let old_tables: HashMap<_, _> =
             old_tables.iter_tables().map(|table| (table.path.as_os_str(), table)).collect();
         let mut runs = Vec::new();
@@ -121,7 +124,11 @@ impl TableReader {
                 let path = database.path().join(file.relative_filename().trim_start_matches('/'));
                 let table = old_tables.get(path.as_os_str()).copied().cloned().unwrap_or_else(|| {
                     let keys = [file.smallest_key(), file.largest_key()];
-                    Arc::new(Table::new(path, keys, self.budget.clone(), self.uses_direct_io))
+                    let table = Table::new(path, keys, self.budget.clone(), self.uses_direct_io);
+                    if open_tables.iter().any(|other| other.overlaps(&table)) {
+                        table.open_table(&ReadMode::Blocking);
+                    }
+                    Arc::new(table)
                 });
                 runs.last_mut().expect("the first table starts a run").push(table);
             }

@@ -11,7 +11,8 @@ use rushkv_types::prefetch_value;
 use rushkv_types::storage::{OBJECT_PREFIX_BYTES, Scan};
 
 use super::block::{
-    BlockCursor, BlockFile, BlockHandle, KEY_SUFFIX_BYTES, ReadMode, decode_index, take_varint,
+    BlockCursor, BlockFile, BlockHandle, KEY_SUFFIX_BYTES, ReadMode, SequentialReader, decode_index,
+    take_varint,
 };
 use super::filter::{Filter, PrefixHash};
 use super::key_index::KeyIndex;
@@ -140,7 +141,7 @@ pub(super) fn get_object_head(key: &[u8]) -> u128 {
     u128::from_be_bytes(key.first_chunk().copied().unwrap_or_else(pad_with_zeros))
 }
 
-/// A table of the database, which the first blocking scan opens.
+/// A table of the database. The first blocking scan opens it, unless it succeeds an open one.
 pub(super) struct Table {
     pub path: PathBuf,
     pub smallest_key: Vec<u8>,
@@ -151,6 +152,8 @@ pub(super) struct Table {
     uses_direct_io: bool,
     /// It holds `None` if the table is left to RocksDB.
     contents: OnceLock<Option<OpenTable>>,
+    /// Keeps concurrent scans from repeating the reads of an open.
+    open_lock: Mutex<()>,
 }
 
 impl Table {
@@ -158,7 +161,20 @@ impl Table {
     pub fn new(path: PathBuf, keys: [Vec<u8>; 2], budget: Arc<MetadataBudget>, uses_direct_io: bool) -> Self {
         let heads = keys.each_ref().map(|key| get_object_head(key));
         let [smallest_key, largest_key] = keys;
-        Self { path, smallest_key, largest_key, heads, budget, uses_direct_io, contents: OnceLock::new() }
+        Self {
+            path,
+            smallest_key,
+            largest_key,
+            heads,
+            budget,
+            uses_direct_io,
+            contents: OnceLock::new(),
+            open_lock: Mutex::default(),
+        }
+    }
+
+    pub fn overlaps(&self, other: &Self) -> bool {
+        self.smallest_key <= other.largest_key && other.smallest_key <= self.largest_key
     }
 
     /// Returns true only if all keys with `head` lie between the bounds of this table.
@@ -180,19 +196,27 @@ impl Table {
         self.get_open_table()
     }
 
-    /// Sets `contents`, unless a read fails or no descriptor is free. Another thread may be faster.
+    /// Sets `contents`, unless a read fails or no descriptor is free.
     #[cold]
     fn read_contents(&self) -> Option<()> {
+        let _open_guard = lock_mutex(&self.open_lock);
+        if self.contents.get().is_some() {
+            return Some(());
+        }
         let permit = self.budget.descriptors.acquire_permit()?;
         let description = TableDescription::read_from(&self.path, self.uses_direct_io)?;
         let is_large = description.find_number("rocksdb.index.size")? > LARGE_INDEX_BYTES;
-        let _guard = is_large.then(|| lock_mutex(&self.budget.large_index_lock));
-        if self.contents.get().is_none() {
-            let block_count = description.find_number("rocksdb.num.data.blocks")?;
-            let max_bytes = block_count.saturating_mul(MAX_INDEX_ENTRY_BYTES).max(LARGE_INDEX_BYTES / 4);
-            let table = OpenTable::open(description, permit, &self.budget)?;
-            self.contents.set(Some(table).filter(|table| table.index.get_byte_count() <= max_bytes)).ok();
+        let _index_guard = is_large.then(|| lock_mutex(&self.budget.large_index_lock));
+        let block_count = description.find_number("rocksdb.num.data.blocks")?;
+        let max_bytes = block_count.saturating_mul(MAX_INDEX_ENTRY_BYTES).max(LARGE_INDEX_BYTES / 4);
+        let table = Some(OpenTable::open(description, permit, &self.budget)?);
+        let table = table.filter(|table| table.index.get_byte_count() <= max_bytes);
+        if let Some(table) = table.as_ref().filter(|_| !is_large) {
+            let mut reader = SequentialReader::default();
+            table.read_all_partitions(&table.filter, &mut reader);
+            table.read_all_partitions(&table.index, &mut reader);
         }
+        self.contents.set(table).ok();
         Some(())
     }
 }
@@ -428,6 +452,24 @@ impl OpenTable {
         access: &mut Access<'_, '_>,
     ) -> Option<Option<Cow<'_, BlockIndex>>> {
         self.read_partition(&self.index, index, access)
+    }
+
+    /// Reads the partitions of `directory` as far as the budget has room. Loads would soon need all of them, and would wait for
+    /// one read of the device per run. They read those that this leaves out.
+    fn read_all_partitions<T: Metadata>(
+        &self,
+        directory: &Directory<T>,
+        reader: &mut SequentialReader,
+    ) -> Option<()> {
+        let Directory::Partitioned(partitions) = directory else { return Some(()) };
+        for Partition(handle, cached) in
+            partitions.iter_values().take_while(|_| self.share.budget.has_room(true))
+        {
+            let contents = T::decode_block(&reader.read_block(&self.file, *handle)?, self.suffix_bytes)?;
+            self.share.add_bytes(contents.get_byte_count());
+            cached.set(contents).ok();
+        }
+        Some(())
     }
 
     fn read_partition<'a, T: Metadata>(

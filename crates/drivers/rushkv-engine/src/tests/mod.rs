@@ -2,6 +2,7 @@
 
 mod failing_opens;
 mod failing_syncs;
+mod formats;
 mod manifest;
 mod randomized;
 mod snapshots;

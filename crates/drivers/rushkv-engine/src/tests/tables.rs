@@ -149,7 +149,7 @@ fn known_issue_scattered_overwrites_keep_the_space_of_large_values() {
     let (mut batch, mut overwrites, mut random) =
         (WriteBatch::default(), WriteBatch::default(), Random::new(2));
     // Live values of 160 KiB separate the first overwritten keys, which exhausts `MAX_OVERWRITE_MISS_COUNT`.
-    for index in 0..40 {
+    for index in 0..120 {
         let value: Vec<_> = (0..20 << 10).flat_map(|_| random.draw_u64().to_le_bytes()).collect();
         batch.push_operation(&[&build_key(0, &[index, 0])], Some(b"old"));
         batch.push_operation(&[&build_key(0, &[index, 1])], Some(&value));
@@ -161,7 +161,7 @@ fn known_issue_scattered_overwrites_keep_the_space_of_large_values() {
         .iter_operations()
         .for_each(|(key, value)| overwrites.push_operation(&[key], value));
     engine.write_batch(&overwrites).unwrap();
-    let garbage_bytes = run_compactions(&engine) - 40 * (160 << 10);
+    let garbage_bytes = run_compactions(&engine) - 120 * (160 << 10);
     assert!(garbage_bytes < 512 << 10, "the overwritten values remain: {garbage_bytes} bytes");
 }
 
