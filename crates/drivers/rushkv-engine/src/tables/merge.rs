@@ -8,6 +8,9 @@ use super::block::{
 };
 use super::table::TableDescription;
 
+/// A key, its sequence number, and its value unless it is a deletion.
+type Entry<'a> = (&'a [u8], u64, Option<&'a [u8]>);
+
 /// One input of a compaction.
 pub(crate) struct InputTable {
     pub path: PathBuf,
@@ -96,9 +99,8 @@ impl RunReader<'_> {
         }
     }
 
-    /// Returns the key, the sequence number and the value of the current entry.
     #[inline]
-    fn decode_entry(&self) -> Option<(&[u8], u64, Option<&[u8]>)> {
+    fn decode_entry(&self) -> Option<Entry<'_>> {
         let (key, &suffix) = self.entry.key.split_last_chunk::<KEY_SUFFIX_BYTES>()?;
         let sequence = self.table.as_ref()?.global_sequence.unwrap_or(u64::from_le_bytes(suffix) >> 8);
         match suffix[0] {
@@ -116,8 +118,7 @@ impl RunReader<'_> {
 
 /// Restores the descending order of `readers` after a change of the last one.
 #[inline]
-#[expect(clippy::vec_box, reason = "a swap of boxes is cheaper")]
-fn sort_last_reader(readers: &mut Vec<Box<RunReader<'_>>>) {
+fn sort_last_reader(readers: &mut [Box<RunReader<'_>>]) {
     let mut index = readers.len() - 1;
     while index > 0 && readers[index - 1].precedes(&readers[index]) {
         readers.swap(index - 1, index);
