@@ -18,6 +18,6 @@ pub use number::{DoubleText, format_double, parse_integer};
 pub use reply::{Reply, ReplyFramer, parse_reply};
 pub use request::{
     Arguments, ParsedRequest, ProtocolError, RequestParser, append_arguments, encode_request, peek_request,
-    split_arguments, split_short_request,
+    split_arguments,
 };
 pub use writer::{Protocol, ReplyWriter};

@@ -233,34 +233,6 @@ pub fn append_arguments<'a>(arguments: &mut Arguments<'a>, frame: &'a [u8]) {
     }
 }
 
-/// Validates and splits `input` in one pass, if it is exactly one request whose arguments need no allocation. Otherwise
-/// it returns false and leaves `arguments` empty, and [`RequestParser`] must decide.
-#[inline(always)]
-pub fn split_short_request<'a>(arguments: &mut Arguments<'a>, input: &'a [u8]) -> bool {
-    let take_length = |input: &mut &[u8], type_byte: u8| {
-        (input.first() == Some(&type_byte)).then_some(())?;
-        let (value, line_bytes) = read_length_line(input, "").ok()??;
-        *input = &input[line_bytes..];
-        usize::try_from(value).ok()
-    };
-    let mut split_request = |mut input: &'a [u8]| {
-        let count =
-            take_length(&mut input, b'*').filter(|count| (1..=arguments.inline_size()).contains(count))?;
-        for _ in 0..count {
-            let bulk_bytes = take_length(&mut input, b'$')?;
-            let (argument, rest) = input.split_at_checked(bulk_bytes)?;
-            arguments.push(argument);
-            input = rest.strip_prefix(b"\r\n")?;
-        }
-        input.is_empty().then_some(())
-    };
-    let is_complete = input.len() <= MAX_REQUEST_BYTES && split_request(input).is_some();
-    if !is_complete {
-        arguments.clear();
-    }
-    is_complete
-}
-
 /// Returns the first two elements of the array at the start of `input`, which are the name and the first key of most commands,
 /// and the size of the array. It validates nothing, and returns `None` for anything incomplete or unusual.
 #[inline]

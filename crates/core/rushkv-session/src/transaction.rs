@@ -5,7 +5,7 @@
 use rushkv_commands::{Command, CommandError, resolve_command};
 use rushkv_resp::limits::{MAX_REQUEST_BYTES, MAX_TRANSACTION_COMMANDS, check_limit};
 use rushkv_resp::native::Watches;
-use rushkv_resp::{Arguments, ParsedRequest, RequestParser, append_arguments, split_short_request};
+use rushkv_resp::{Arguments, ParsedRequest, RequestParser, append_arguments};
 use rushkv_types::{Slot, Version};
 
 use crate::CommandResult;
@@ -143,11 +143,8 @@ pub fn visit_commands<T>(mut frames: &[u8], visit: impl FnOnce(&[Command<'_>]) -
     }
     // One flat list keeps the memory of a transaction of many short commands proportional to its size.
     let mut arguments = Arguments::new();
-    let is_short = split_short_request(&mut arguments, frames);
-    if !is_short {
-        append_arguments(&mut arguments, take_frame(&mut frames)?);
-    }
-    if is_short || frames.is_empty() {
+    append_arguments(&mut arguments, take_frame(&mut frames)?);
+    if frames.is_empty() {
         return Ok(visit(&[resolve_command(&arguments)?]));
     }
     let mut boundaries = vec![0, arguments.len()];

@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use rushkv_commands::{Change, Mutation, MutationBuffer};
 use rushkv_types::storage::{Engine, StorageResult};
-use rushkv_types::{PartitionId, ReplicaId, Version, WallTime, prefetch_value};
+use rushkv_types::{PartitionId, ReplicaId, Version, WallTime};
 use smallvec::SmallVec;
 
 use crate::cache::{Cache, KeyHash};
@@ -189,14 +189,6 @@ impl Partition {
             expired_keys: Vec::new(),
             backup_joiner: None,
         }
-    }
-
-    /// Prefetches the fields that a cached read needs.
-    #[inline]
-    pub fn prefetch_for_read(&self) {
-        prefetch_value(&self.is_open);
-        prefetch_value(&self.pending_state);
-        prefetch_value(&self.cache);
     }
 
     #[inline]

@@ -3,18 +3,15 @@
 use rushkv_log::LogCompletion;
 use rushkv_types::driver::{Host, JobLane, JobOutput};
 use rushkv_types::storage::{StorageError, StorageResult};
-use rushkv_types::{Duration, PartitionId, ReplicaId, prefetch_start, prefetch_value};
+use rushkv_types::{Duration, PartitionId, ReplicaId};
 
 use super::Replicator;
 use crate::jobs::Completion;
-use crate::protocol::follower::Follower;
 use crate::snapshot::incoming::write_first_pieces;
 
 /// Small pieces wait this long after the previous write. Each write adds a table to the engine, and many tables
 /// start a compaction.
 const SMALL_WRITE_INTERVAL: Duration = Duration::from_millis(500);
-/// The replicas of this many synced records fit into the second-level cache of the processor.
-const MAX_PREFETCHED_MARKS: usize = 256;
 
 impl Replicator {
     /// Processes the output of a job, or returns it if the replicator did not submit that job.
@@ -46,12 +43,6 @@ impl Replicator {
                 .record_latency(latency / context.health.saturation.get_tolerance_factor(now), now);
             if latency <= context.settings.timeouts.max_failure_timeout {
                 context.copies.record_log_latency(latency);
-            }
-        }
-        for partition in context.log.iter_synced_partitions().take(MAX_PREFETCHED_MARKS) {
-            if let Some(replica) = self.replicas.get(partition) {
-                prefetch_value(&replica.state);
-                prefetch_start(&replica.role, size_of::<Follower>());
             }
         }
         while let Some(mark) = context.log.pop_synced_mark() {

@@ -54,7 +54,6 @@ impl Replicator {
     /// Starts loading the state that a request for `partition` needs into the processor's cache.
     #[inline]
     pub fn prefetch_replica(&self, partition: PartitionId, is_write: bool) {
-        self.context.reads.prefetch_state(partition);
         // A held read needs no replica.
         if is_write || !self.context.settings.lease_period.is_zero() {
             self.replicas.get(partition).inspect(|replica| prefetch_value(*replica));

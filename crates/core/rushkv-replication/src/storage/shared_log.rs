@@ -112,12 +112,6 @@ impl SharedLog {
         self.append_record(&LogRecord::Probe, &[], SyncMark::default(), now)
     }
 
-    /// Iterates over the partitions of the marks that [`Self::pop_synced_mark`] will return.
-    pub fn iter_synced_partitions(&self) -> impl Iterator<Item = PartitionId> {
-        let synced_batch = self.file.get_synced_batch();
-        self.marks.iter().take_while(move |(batch, _)| *batch <= synced_batch).map(|(_, mark)| mark.partition)
-    }
-
     pub fn pop_synced_mark(&mut self) -> Option<SyncMark> {
         let synced_batch = self.file.get_synced_batch();
         std::iter::from_fn(|| self.marks.pop_front_if(|(batch, _)| *batch <= synced_batch))

@@ -33,9 +33,6 @@ use crate::{HashMap, Server, ServerSettings, create_hash_map};
 
 /// Reads that wait less than this for a confirmation get backpressure, like the reads of a working primary.
 pub(crate) const STALL_TIMEOUT: Duration = Duration::from_millis(50);
-/// The bounds of [`WaitingRequests::spare_queues`].
-const MAX_SPARE_QUEUE_COUNT: usize = 16;
-const MAX_SPARE_QUEUE_CAPACITY: usize = 16;
 
 /// Why a request cannot execute.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -138,8 +135,6 @@ struct WaitQueue {
 pub(crate) struct WaitingRequests {
     /// The non-empty queues for all reasons but [`Wait::Load`], [`Wait::Predecessor`] and [`Wait::Keys`].
     queues: BTreeMap<Wait, WaitQueue>,
-    /// Empty queues for [`Wait::RoundTrip`], which mostly last for one request.
-    spare_queues: Vec<WaitQueue>,
     /// The queues whose first request should be tried again.
     woken: VecDeque<Wait>,
     /// The same for [`Wait::WriteCapacity`], by the order of the first request. Partitions compete for the capacity
@@ -169,7 +164,6 @@ impl WaitingRequests {
     pub(crate) fn new(seed: u64) -> Self {
         Self {
             queues: BTreeMap::new(),
-            spare_queues: Vec::new(),
             woken: VecDeque::new(),
             woken_writes: BTreeSet::new(),
             loading: create_hash_map(seed),
@@ -323,13 +317,7 @@ impl WaitingRequests {
             }
             requests.is_empty()
         };
-        for (_, queue) in self.queues.extract_if(Wait::RoundTrip(first_group).., drain_queue) {
-            if self.spare_queues.len() < MAX_SPARE_QUEUE_COUNT
-                && queue.requests.capacity() <= MAX_SPARE_QUEUE_CAPACITY
-            {
-                self.spare_queues.push(queue);
-            }
-        }
+        self.queues.extract_if(Wait::RoundTrip(first_group).., drain_queue).for_each(drop);
     }
 
     /// Retries all writes that wait for a round trip, which may never end because their backups have changed or are silent.
@@ -496,10 +484,6 @@ impl WaitingRequests {
                     _ => other.held_since <= request.held_since,
                 });
                 requests.insert(index, request);
-            }
-            Wait::RoundTrip(_) => {
-                let take_spare_queue = || self.spare_queues.pop().unwrap_or_default();
-                self.queues.entry(wait).or_insert_with(take_spare_queue).requests.push_back(request)
             }
             _ => self.queues.entry(wait).or_default().requests.push_back(request),
         }

@@ -55,17 +55,14 @@ impl Server {
             } else {
                 find_command(name).is_some_and(|spec| spec.is_write())
             };
-            requests.push((partition, key, envelope.map(build_session_name), is_write));
+            self.replicator.prefetch_replica(partition, is_write);
+            requests.push((partition, key, envelope.map(build_session_name)));
         }
-        // The parser's branches would keep the misses of this loop from overlapping.
-        requests
-            .iter()
-            .for_each(|&(partition, .., is_write)| self.replicator.prefetch_replica(partition, is_write));
         // A run of one key has no misses to overlap, and probably continues. Hashing its key would be wasted.
         if requests.len() == LOOKAHEAD_REQUESTS && requests.iter().all(|request| request.1 == requests[0].1) {
             return input.len();
         }
-        self.store.prefetch_objects(requests.iter().flat_map(|(partition, key, session_name, _)| {
+        self.store.prefetch_objects(requests.iter().flat_map(|(partition, key, session_name)| {
             let session_key = session_name.as_ref().map(|name| Key::from_hidden(name));
             std::iter::once(Key::from_user(key)).chain(session_key).map(|key| (*partition, key))
         }));

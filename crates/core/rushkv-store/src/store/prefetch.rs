@@ -1,9 +1,9 @@
 //! Loads the objects of several requests or commits into the processor's cache before the first of them runs.
 //!
 //! A lookup follows a chain of five or more pointers, and most of them miss the processor's cache. Following
-//! the chains of a batch level by level overlaps those misses.
+//! the chains of a batch level by level overlaps those misses. No level branches on a value that it has loaded.
 
-use rushkv_commands::{Key, Keyspace};
+use rushkv_commands::Key;
 use rushkv_types::{PartitionId, Version, prefetch_start, prefetch_value};
 use smallvec::SmallVec;
 
@@ -21,10 +21,7 @@ type Batch<T> = SmallVec<[T; PREFETCH_KEYS]>;
 impl Store {
     /// Prefetches the cached objects of `keys`. It changes no state.
     pub fn prefetch_objects<'a>(&self, keys: impl Iterator<Item = (PartitionId, Key<'a>)>) {
-        let partitions = self.prefetch_partitions(keys, |partition, key| match key.keyspace {
-            Keyspace::User => partition.prefetch_for_read(),
-            Keyspace::Hidden => prefetch_value(partition),
-        });
+        let partitions = self.prefetch_partitions(keys);
         let hashes: Batch<_> =
             partitions.iter().map(|&(partition, key)| (partition, partition.cache.hash_key(key))).collect();
         prefetch_hashes(&hashes, false);
@@ -33,8 +30,7 @@ impl Store {
     /// Prefetches what [`Self::commit_version`] needs for each of `commits`, up to [`PREFETCH_KEYS`] writes. It
     /// changes no state.
     pub fn prefetch_commits(&self, commits: impl Iterator<Item = (PartitionId, Version)>) {
-        let partitions =
-            self.prefetch_partitions(commits.take(PREFETCH_KEYS), |partition, _| prefetch_value(partition));
+        let partitions = self.prefetch_partitions(commits.take(PREFETCH_KEYS));
         partitions
             .iter()
             .filter_map(|(partition, _)| partition.iter_pending_writes().next())
@@ -55,12 +51,11 @@ impl Store {
     fn prefetch_partitions<T>(
         &self,
         items: impl Iterator<Item = (PartitionId, T)>,
-        prefetch_fields: impl Fn(&Partition, &T),
     ) -> Batch<(&Partition, T)> {
         let mut partitions = Batch::new();
         for (id, item) in items {
             if let Some(Some(partition)) = self.partitions.get(id.to_index()) {
-                prefetch_fields(partition, &item);
+                prefetch_value(&**partition);
                 partitions.push((&**partition, item));
             }
         }
@@ -72,12 +67,14 @@ fn prefetch_hashes(hashes: &[(&Partition, KeyHash)], is_commit: bool) {
     let shards: Batch<_> =
         hashes.iter().map(|&(partition, hash)| (partition.cache.get_shard(hash), hash)).collect();
     // Creating an iterator loads the control bytes of its bucket group.
-    let probes: Batch<_> = shards.iter().map(|(shard, hash)| shard.iter_hash(hash.value)).collect();
-    probes.iter().cloned().flatten().for_each(prefetch_value);
+    let mut probes: Batch<_> = shards.iter().map(|(shard, hash)| shard.iter_hash(hash.value)).collect();
+    let mut objects = Batch::new();
+    for entry in probes.iter_mut().filter_map(Iterator::next) {
+        prefetch_value(entry);
+        objects.push(&entry.1);
+    }
     let mut collections = Batch::new();
-    for (probe, (_, hash)) in probes.iter().zip(hashes) {
-        // The first entry with the same control byte belongs to another key in about one lookup of twelve.
-        let Some((_, object)) = probe.clone().find(|entry| entry.0 == hash.value) else { continue };
+    for object in objects {
         prefetch_start(object.get_bytes(), MAX_PREFETCH_BYTES);
         object.overlay.iter().for_each(|overlay| overlay.prefetch_fields());
         if let Some(elements) = object.elements.as_deref() {
