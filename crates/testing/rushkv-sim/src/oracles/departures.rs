@@ -71,19 +71,6 @@ impl Departures {
         Ok(())
     }
 
-    /// Forgets the departures that half of the remaining servers of `map` have stored. A removed server stops counting at
-    /// once, and such a departure stays stable if an operator activates that server again.
-    fn forget_stable_departures(&mut self, map: &ClusterMap) {
-        for former_members in self.former_members.values_mut() {
-            former_members.retain(|_, LastMembership { revision, servers }| {
-                let remaining = servers.iter().filter(|&&store| map.get_current_member(store).is_some());
-                let witnesses =
-                    remaining.clone().filter(|&store| self.stored_revisions.get(store) > Some(revision));
-                2 * witnesses.count() < remaining.count()
-            });
-        }
-    }
-
     /// Checks the change from `old_map` to `map`. The error names the partition.
     pub fn check_change(
         &mut self,
@@ -96,9 +83,6 @@ impl Departures {
             return Ok(());
         }
         self.check_witnesses(old_map, map)?;
-        if old_map.iter_current_stores().any(|store| map.get_current_member(store).is_none()) {
-            self.forget_stable_departures(map);
-        }
         let membership =
             LastMembership { revision: old_map.revision, servers: old_map.iter_current_stores().collect() };
         for ((partition, old), new) in old_map.iter_configurations().zip(&map.partitions) {
