@@ -34,7 +34,8 @@ pub enum StoreState {
     Active,
     /// The store's replicas are being moved away.
     Draining,
-    /// Another store registered at this store's address, or it may delete its damaged data. The data counts as gone.
+    /// Another store registered at this store's address, it may delete its damaged data, or its removal was cancelled. The data
+    /// counts as gone until the store registers again.
     Replaced,
     /// An operator declared the store's data gone.
     Removed,

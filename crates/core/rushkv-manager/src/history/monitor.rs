@@ -68,7 +68,9 @@ impl HistoryMonitor {
                     contains_point(extensions) && !state.may_be_replaced(message.sender)
                 }
                 ManagerRequest::Register { extensions, .. } => {
-                    contains_point(extensions) && !self.forks.contains_key(&store)
+                    contains_point(extensions)
+                        && !self.forks.contains_key(&store)
+                        && !state.lacks_own_departure(store, self.get_stored_revision(store))
                 }
                 _ => !self.forks.contains_key(&store),
             };

@@ -4,6 +4,9 @@
 //! act on a state below the stable revision. They may still act on any later one, and recover a partition from any two of
 //! its members there. A partition therefore commits only on members that lack at most one store of each such configuration:
 //! a second store leaves only once the departure of the first is stable. Stores whose data is gone do not count.
+//!
+//! Such a store may lack stable revisions, and rolled-back managers would count its report. So it becomes a server again only
+//! once it has stored that it was gone, which reveals every rollback to a revision at which it counted.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -64,6 +67,14 @@ impl ClusterState {
     /// Returns whether the map has data that a rollback could lose, and term ids that reveal a rollback.
     pub fn needs_server_quorum(&self) -> bool {
         !self.map.history.is_empty() && !self.map.partitions.is_empty()
+    }
+
+    /// Returns whether `store` is gone, and its `stored_revision` does not show that yet. It may not register until then.
+    pub fn lacks_own_departure(&self, store: StoreId, stored_revision: u64) -> bool {
+        self.needs_server_quorum()
+            && self.map.stores.contains_key(&store)
+            && self.map.get_current_member(store).is_none()
+            && stored_revision < self.get_store_revision(store)
     }
 
     /// Records that the next revision makes `store` one of the cluster's servers, unless it is one.

@@ -124,8 +124,14 @@ impl ClusterState {
             record.member.incarnation += 1;
             record.boot_id = 0;
         }
-        record.state = state;
+        // Only a registration shows that the store has stored the map.
+        let awaits_registration =
+            record.state == StoreState::Removed && state == StoreState::Active && self.needs_server_quorum();
+        record.state = if awaits_registration { StoreState::Replaced } else { state };
         let outcome = match state {
+            StoreState::Active if awaits_registration => {
+                "becomes active once it has started and stored the map; restore no manager's disk until then"
+            }
             StoreState::Active => "is active",
             StoreState::Draining => "is draining",
             StoreState::Replaced => "was replaced by another store at its address",

@@ -2,7 +2,8 @@
 //!
 //! Restarted managers hear more than half of the servers. Before a second store leaves a partition, half of them must
 //! therefore have stored a map in which the first has left. And after a restart of all managers, the members of a partition
-//! change only once two of them have followed the restarted managers.
+//! change only once two of them have followed the restarted managers. A store that was gone counts again only once it has
+//! stored that.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
@@ -23,6 +24,8 @@ pub(super) struct Departures {
     /// The highest revision that each store has synced.
     stored_revisions: BTreeMap<StoreId, u64>,
     former_members: BTreeMap<PartitionId, BTreeMap<StoreId, LastMembership>>,
+    /// The last observed revision at which each store that is gone was a server.
+    gone_stores: BTreeMap<StoreId, u64>,
     /// The highest revision that each store has followed.
     followed_revisions: BTreeMap<StoreId, u64>,
     /// The first revision after the latest restart of all managers.
@@ -71,6 +74,25 @@ impl Departures {
         Ok(())
     }
 
+    fn check_returning_stores(
+        &mut self,
+        old_map: &ClusterMap,
+        map: &ClusterMap,
+    ) -> Result<(), (PartitionId, String)> {
+        let is_current = |store: &StoreId| map.get_current_member(*store).is_some();
+        for (store, revision) in self.gone_stores.extract_if(.., |store, _| is_current(store)) {
+            if self.stored_revisions.get(&store) <= Some(&revision) {
+                let message = format!("{store:?} counts again, but has stored no revision after {revision}");
+                return Err((PartitionId::FIRST, message));
+            }
+        }
+        if !old_map.partitions.is_empty() {
+            let gone_stores = old_map.iter_current_stores().filter(|store| !is_current(store));
+            self.gone_stores.extend(gone_stores.map(|store| (store, old_map.revision)));
+        }
+        Ok(())
+    }
+
     /// Checks the change from `old_map` to `map`. The error names the partition.
     pub fn check_change(
         &mut self,
@@ -80,9 +102,11 @@ impl Departures {
         if old_map.history.is_empty() || map.revision - old_map.revision >= LOST_HISTORY_INCREMENT {
             self.former_members.clear();
             self.unchanged_partitions.clear();
+            self.gone_stores.clear();
             return Ok(());
         }
         self.check_witnesses(old_map, map)?;
+        self.check_returning_stores(old_map, map)?;
         let membership =
             LastMembership { revision: old_map.revision, servers: old_map.iter_current_stores().collect() };
         for ((partition, old), new) in old_map.iter_configurations().zip(&map.partitions) {

@@ -130,6 +130,32 @@ fn second_member_leaves_only_once_half_of_the_servers_have_stored_the_first_depa
 }
 
 #[test]
+fn removed_servers_count_again_only_once_they_have_stored_the_map() {
+    let mut script = Script::start_cluster(1, use_five_servers);
+    let ([primary, first, second], spares) = (script.get_members(), list_spare_servers(&script));
+    let (images, removed_servers) = (copy_manager_disks(&mut script), [first, second, spares[0]]);
+    script.inject_fault(&removed_servers, CRASH, 8_000);
+    script.run_for(2_000);
+    let addresses =
+        removed_servers.map(|machine| script.simulation.world.machines[machine].client_address.clone());
+    for server in addresses.clone() {
+        script.execute_admin_request(&AdminRequest::Remove { server });
+    }
+    assert_eq!(script.execute_command("SET {s}:key acknowledged"), "OK");
+    for server in addresses {
+        let reply = script.execute_admin_request(&AdminRequest::Activate { server });
+        assert!(matches!(reply, AdminReply::Done { .. }), "{reply:?}");
+    }
+    script.wait_until(|script| script.simulation.cluster.map.iter_current_stores().count() == 5);
+    // The returned servers are a majority, and include two members of the configuration in `images`.
+    script.inject_fault(&removed_servers, POWER_LOSS, 50);
+    script.inject_fault(&[primary, spares[1]], POWER_LOSS, 600_000);
+    swap_manager_disks(&mut script, images);
+    let message = expect_inactive_managers(&mut script);
+    assert!(message.contains("lack changes that these servers have stored"), "{message}");
+}
+
+#[test]
 fn servers_that_joined_unknown_to_the_others_are_no_quorum() {
     let mut script = Script::start_cluster(1, use_four_servers);
     let ([_, first, second], spare) = (script.get_members(), list_spare_servers(&script)[0]);
