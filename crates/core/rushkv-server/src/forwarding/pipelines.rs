@@ -25,8 +25,10 @@ const MIN_SEGMENT_BYTES: usize = 512;
 const MAX_PIPELINE_DURATION: Duration = Duration::from_secs(5);
 /// The number of refused requests that are compared with the next one. Threads that share a pool interleave their retries.
 const MAX_CHECKSUM_COUNT: usize = 16;
+/// The same for the bursts of one slot of an unknown library.
+const MAX_BURST_START_COUNT: usize = 4;
 /// The memory of one slot in the tables of [`Pipelines`].
-const SLOT_ENTRY_BYTES: usize = 64;
+const SLOT_ENTRY_BYTES: usize = size_of::<Rejection>();
 
 /// The relation of a request with keys to the earlier ones of its RESP connection.
 #[derive(Clone, Copy, Debug)]
@@ -77,6 +79,8 @@ struct Rejection {
     has_write: bool,
     /// The request and the time of the latest retryable error, apart from those that the rejection itself has caused.
     latest_error: Option<(PipelinePosition, Instant)>,
+    /// For [`RetryStyle::Unknown`], the number and the checksum of the first refused request of the latest bursts since then.
+    burst_starts: [Option<(u64, u32)>; MAX_BURST_START_COUNT],
 }
 
 /// The pipelines of one connection.
@@ -209,13 +213,15 @@ impl Pipelines {
             first_repeated_number: u64::MAX,
             has_write: false,
             latest_error: None,
+            burst_starts: Default::default(),
         });
         (rejection.burst, rejection.is_repeated) = (self.burst, is_repeated || follows_repeated_request);
         rejection.has_write |= position.is_write;
         if is_repeated {
             rejection.first_repeated_number = rejection.first_repeated_number.min(position.number);
             if !follows_repeated_request {
-                rejection.latest_error = Some((position, now));
+                (rejection.latest_error, rejection.burst_starts) =
+                    (Some((position, now)), Default::default());
             }
         }
     }
@@ -238,11 +244,8 @@ impl Pipelines {
             now - time < MAX_PIPELINE_DURATION
                 && match style {
                     RetryStyle::WholePipeline => rejected.run == position.run,
-                    RetryStyle::FailedRequests => true,
+                    RetryStyle::FailedRequests | RetryStyle::Unknown => true,
                     RetryStyle::Immediate => false,
-                    RetryStyle::Unknown => {
-                        self.precedes_silence(position) || !self.precedes_silence(rejected)
-                    }
                 }
         };
         self.follows_rejection_in_burst(position) || latest_error.is_some_and(may_continue)
@@ -265,6 +268,30 @@ impl Pipelines {
             }
             _ => self.refused_checksums = Vec::new(),
         }
+        is_retry
+    }
+
+    /// Like [`Self::detect_retry`], for an unknown library. A silence ends a pipeline of redis-rs, and a repeated request one of
+    /// redis-py, so it needs both. redis-py sends a transaction by itself, so that needs only the silence.
+    pub(super) fn detect_retry_after_silence(
+        &mut self,
+        position: PipelinePosition,
+        frames: &[u8],
+        is_transaction: bool,
+    ) -> bool {
+        let continues_burst = self.follows_rejection_in_burst(position);
+        let rejection = self.rejections.get_mut(&position.slot);
+        let Some(rejection) = rejection.filter(|each| !continues_burst || each.burst_starts[0].is_none())
+        else {
+            return false;
+        };
+        let is_before_silence =
+            |number: u64| number < self.silent_request_count && self.silent_request_count <= position.number;
+        let checksum = crc32c::crc32c(frames);
+        let is_retry = (rejection.burst_starts.iter().flatten())
+            .any(|start| (is_transaction || start.1 == checksum) && is_before_silence(start.0));
+        rejection.burst_starts.rotate_right(1);
+        rejection.burst_starts[0] = Some((position.number, checksum));
         is_retry
     }
 

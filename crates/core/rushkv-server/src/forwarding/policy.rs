@@ -108,9 +108,15 @@ impl Server {
         if follows_rejection && !pipelines.conflicts_with_rejection(position) {
             return Continue(());
         }
-        if !follows_rejection
-            || (style == RetryStyle::FailedRequests && pipelines.detect_retry(position, frames))
-        {
+        let has_pipeline_ended = match style {
+            _ if !follows_rejection => true,
+            RetryStyle::FailedRequests => pipelines.detect_retry(position, frames),
+            RetryStyle::Unknown => {
+                pipelines.detect_retry_after_silence(position, frames, operation != Operation::Command)
+            }
+            _ => false,
+        };
+        if has_pipeline_ended {
             if is_primary {
                 pipelines.end_rejection(slot);
             }

@@ -283,6 +283,29 @@ fn new_primary_refuses_the_rest_of_a_paused_pipeline_of_an_unknown_library_acros
 }
 
 #[test]
+fn new_primary_refuses_the_rest_of_an_unnamed_pipeline_after_any_pause_until_a_request_is_repeated() {
+    run_script(|script| {
+        let session = redirect_before_failover(script, "");
+        for line in ["INCRBY {a} 10", "INCRBY {a} 100", "INCRBY {a} 1000"] {
+            script.send_lines(session, line);
+            script.run_for(600);
+        }
+        assert_eq!([(); 3].map(|()| script.read_session_text(session)), ["TRYAGAIN"; 3]);
+        // redis-py repeats each failed request alone, starting with the redirected one.
+        assert_eq!([(); 2].map(|()| script.execute_in_session(session, "INCR {a}")), ["TRYAGAIN", "1"]);
+        assert_eq!(script.execute_in_session(session, "INCRBY {a} 10"), "11");
+    });
+}
+
+#[test]
+fn redirected_unnamed_pipeline_ends_at_a_transaction_behind_a_silence() {
+    let script = &mut Script::start_cluster(1, |_| {});
+    let session = redirect_before_failover(script, "");
+    assert_eq!(script.execute_in_session(session, "INCRBY {a} 10"), "TRYAGAIN");
+    assert_eq!(execute_pipeline(script, session, "MULTI\nINCR {a}\nEXEC"), ["OK", "QUEUED", "[1]"]);
+}
+
+#[test]
 fn unknown_library_with_concurrent_requests_gets_no_retryable_error_after_a_planned_change() {
     run_adjusted_script(add_server, |script| {
         let [_, backups @ ..] = script.get_members();
