@@ -8,8 +8,8 @@
 //! so that a failover finds it in place, and a pattern at all servers. A server sends a message once on each link that has
 //! a matching topic, and the hub passes it to its subscribers.
 //!
-//! Nothing is sent twice, so delivery is at most once. Each message carries the epoch of its primary, and a hub drops those
-//! of a primary whose successor it has heard, which keeps the order through a failover. See `journal/pub-sub.md`.
+//! Nothing is sent twice, so delivery is at most once. Each message carries the epoch of its primary, and a hub delivers
+//! the epochs in order: it waits for a former primary that still answers, and drops what arrives later. See `journal/pub-sub.md`.
 
 mod hub;
 mod placement;

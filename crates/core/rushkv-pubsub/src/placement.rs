@@ -3,13 +3,15 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use rushkv_types::{ClusterMap, PartitionId, SLOT_COUNT, get_partition};
+use rushkv_types::{ClusterMap, Epoch, PartitionId, SLOT_COUNT, get_partition};
 use serde::{Deserialize, Serialize};
 
 use crate::topic::Scope;
 
 /// The client address of a server.
 pub(crate) type ServerAddress = Arc<str>;
+/// A partition, and the epoch in which one of its primaries was appointed.
+pub(crate) type PrimaryTerm = (PartitionId, Epoch);
 
 /// The servers of some partitions. Together with the earlier updates of its link, it describes the map at `revision`.
 #[derive(Debug, Serialize, Deserialize)]
@@ -17,8 +19,8 @@ pub struct PlacementUpdate {
     revision: u64,
     partition_count: u32,
     addresses: Vec<ServerAddress>,
-    /// The indexes in `addresses` of the primary, the backups and the targets.
-    partitions: Vec<(PartitionId, Vec<usize>)>,
+    /// The term of the primary, and the indexes in `addresses` of the primary, the backups and the targets.
+    partitions: Vec<(PrimaryTerm, Vec<usize>)>,
 }
 
 impl PlacementUpdate {
@@ -34,15 +36,19 @@ impl PlacementUpdate {
                 });
                 indexes.extend((!indexes.contains(&index)).then_some(index));
             }
-            (partition, indexes)
+            ((partition, map.partitions[partition].primary_epoch), indexes)
         };
         let partitions = partitions.map(describe_partition).collect();
         Self { revision: map.revision, partition_count: map.get_partition_count(), addresses, partitions }
     }
 
+    pub(crate) fn iter_terms(&self) -> impl Iterator<Item = PrimaryTerm> {
+        self.partitions.iter().map(|(term, _)| *term)
+    }
+
     fn is_valid(&self) -> bool {
         (1..=SLOT_COUNT).contains(&self.partition_count)
-            && self.partitions.iter().all(|(partition, indexes)| {
+            && self.partitions.iter().all(|((partition, _), indexes)| {
                 partition.0 < self.partition_count
                     && indexes.iter().all(|&index| index < self.addresses.len())
             })
@@ -62,6 +68,7 @@ pub(crate) struct Placement {
     pub revision: u64,
     /// The servers of each partition. The first is the primary.
     partitions: Vec<Vec<ServerAddress>>,
+    primary_epochs: Vec<Epoch>,
     servers: BTreeMap<ServerAddress, RoleCounts>,
 }
 
@@ -74,7 +81,9 @@ impl Placement {
         }
         self.revision = update.revision;
         self.partitions.resize(update.partition_count as usize, Vec::new());
-        for (partition, indexes) in update.partitions {
+        self.primary_epochs.resize(self.partitions.len(), Epoch::NONE);
+        for ((partition, primary_epoch), indexes) in update.partitions {
+            self.primary_epochs[partition.to_index()] = primary_epoch;
             let servers: Vec<_> = indexes.into_iter().map(|index| update.addresses[index].clone()).collect();
             let former_servers =
                 std::mem::replace(&mut self.partitions[partition.to_index()], servers.clone());
@@ -91,6 +100,15 @@ impl Placement {
         }
         self.servers.retain(|_, counts| counts.partition_count > 0);
         changes
+    }
+
+    /// Returns the term and the address of the primary of the partition of `term`, if `term` is a later one.
+    pub(crate) fn find_predecessor(
+        &self,
+        (partition, epoch): PrimaryTerm,
+    ) -> Option<(PrimaryTerm, ServerAddress)> {
+        let &former_epoch = self.primary_epochs.get(partition.to_index()).filter(|&&known| known < epoch)?;
+        Some(((partition, former_epoch), self.partitions[partition.to_index()].first()?.clone()))
     }
 
     pub(crate) fn get_partition_count(&self) -> u32 {

@@ -21,7 +21,7 @@ const SEED_INTERVAL: Duration = Duration::from_millis(50);
 const EPOCH_RESET_DELAY: Duration = Duration::from_secs(10);
 const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
 /// A connection with an outstanding request that delivers nothing for this long is replaced.
-const SILENCE_TIMEOUT: Duration = Duration::from_secs(3);
+pub(super) const SILENCE_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// The received bytes of a connection.
 #[derive(Default)]
@@ -154,6 +154,12 @@ impl Links {
 
     pub(super) fn record_activity(&mut self, address: &ServerAddress, now: Instant) {
         self.links.get_mut(address).expect("a connection has a link").active_at = now;
+    }
+
+    /// Returns when the link to `address` was last active, unless it is not established. Unprocessed input counts as activity.
+    pub(super) fn find_activity_time(&self, address: &ServerAddress, now: Instant) -> Option<Instant> {
+        let link = self.links.get(address).filter(|link| link.is_established)?;
+        Some(if self.connections.get(&link.connection?)?.1.has_backlog { now } else { link.active_at })
     }
 
     /// Returns whether this is the first acknowledgment of its connection.

@@ -1,6 +1,7 @@
 //! The subscribers of one endpoint and one user, and the fan-out of messages to them.
 
 mod commands;
+mod handovers;
 mod links;
 mod outboxes;
 
@@ -16,12 +17,13 @@ use rushkv_types::frame::take_value;
 
 pub use self::commands::HubCommand;
 use self::commands::Subscriber;
+use self::handovers::Handovers;
 use self::links::{Input, Links};
 pub use self::outboxes::OutputSink;
 use self::outboxes::{Item, Outboxes};
 use crate::placement::ServerAddress;
 use crate::topic::TopicTable;
-use crate::{Answer, Delivery, LinkUpdate, Query};
+use crate::{Answer, Delivery, LinkUpdate, PlacementUpdate, Query};
 
 /// One call of [`Hub::advance_hub`] queues about this much output, plus the second amount for each subscriber.
 const FAN_OUT_BYTES: usize = 256 << 10;
@@ -55,6 +57,7 @@ pub struct SubscriberStatus {
 pub struct Hub {
     table: TopicTable<BTreeSet<SubscriberId>>,
     links: Links,
+    handovers: Handovers,
     outboxes: Outboxes,
     /// Indexed by [`SubscriberId`].
     subscribers: Vec<Subscriber>,
@@ -80,6 +83,7 @@ impl Hub {
         Self {
             table: TopicTable::default(),
             links: Links::new(seed_addresses.into_iter().map(|address| address.as_ref().into()).collect()),
+            handovers: Handovers::default(),
             outboxes: Outboxes::new(max_memory_bytes),
             subscribers: Vec::new(),
             free_ids: Vec::new(),
@@ -164,6 +168,10 @@ impl Hub {
         if self.outboxes.ready.is_empty() {
             self.process_inputs(now, transport);
         }
+        let handover_deadline = self.handovers.expire_waits(&self.links, now);
+        for message in self.handovers.take_released_messages() {
+            self.deliver_message(message.get_delivery());
+        }
         self.advance_commands(now);
         let generation = self.links.generation;
         let link_deadline = self.links.advance_links(now, transport);
@@ -171,7 +179,11 @@ impl Hub {
             self.command_deadline = Instant::ZERO;
         }
         let has_backlog = self.links.connections.values().any(|(_, input)| input.has_backlog);
-        if has_backlog { now } else { link_deadline.min(self.command_deadline).max(now) }
+        if has_backlog {
+            now
+        } else {
+            link_deadline.min(handover_deadline).min(self.command_deadline).max(now)
+        }
     }
 
     fn process_inputs(&mut self, now: Instant, transport: &mut dyn Transport) {
@@ -189,7 +201,7 @@ impl Hub {
             // The failure of an earlier connection can end this one.
             let Some((address, input)) = self.links.connections.get_mut(&connection) else { continue };
             let (address, mut input) = (address.clone(), std::mem::take(input));
-            match self.process_input(&address, &mut input, &mut budget_bytes) {
+            match self.process_input(now, &address, &mut input, &mut budget_bytes) {
                 Ok(()) => _ = self.links.connections.insert(connection, (address, input)),
                 Err(reason) => {
                     transport.close_connection(connection);
@@ -201,6 +213,7 @@ impl Hub {
 
     fn process_input(
         &mut self,
+        now: Instant,
         address: &ServerAddress,
         input: &mut Input,
         budget_bytes: &mut usize,
@@ -221,7 +234,7 @@ impl Hub {
             };
             let update = take_value(&mut &body[..]).map_err(|error| error.to_string())?;
             *budget_bytes =
-                budget_bytes.saturating_sub(UPDATE_COST_BYTES + self.handle_update(address, update));
+                budget_bytes.saturating_sub(UPDATE_COST_BYTES + self.handle_update(now, address, update));
             input.offset += length;
         }
         // Copying the rest only after half is consumed keeps the work linear, and frees a large buffer.
@@ -231,11 +244,14 @@ impl Hub {
         Ok(())
     }
 
-    /// Returns the size of the messages that `update` adds to the outboxes.
-    fn handle_update(&mut self, address: &ServerAddress, update: LinkUpdate<'_>) -> usize {
+    /// Returns the size of the messages that `update` adds to the outboxes, or to the held ones.
+    fn handle_update(&mut self, now: Instant, address: &ServerAddress, update: LinkUpdate<'_>) -> usize {
         match update {
+            LinkUpdate::Message(delivery) if self.handovers.hold_message(delivery) => {
+                return delivery.payload.len();
+            }
             LinkUpdate::Message(delivery) => return self.deliver_message(delivery),
-            LinkUpdate::Placement(update) => self.links.apply_placement(update),
+            LinkUpdate::Placement(update) => self.apply_placement(now, address, update),
             LinkUpdate::Acknowledgment { key_prefixes, answers } => {
                 let is_first = self.links.record_acknowledgment(address);
                 if is_first && self.key_prefixes.as_ref() != Some(&key_prefixes) {
@@ -246,6 +262,17 @@ impl Hub {
         }
         self.command_deadline = Instant::ZERO;
         0
+    }
+
+    /// Applies the `update` that the server at `address` has sent.
+    fn apply_placement(&mut self, now: Instant, address: &ServerAddress, update: PlacementUpdate) {
+        for term in update.iter_terms() {
+            if let Some((former_term, predecessor)) = self.links.placement.find_predecessor(term) {
+                self.handovers.add_predecessor(former_term, predecessor, now);
+            }
+            self.handovers.record_report(term, address);
+        }
+        self.links.apply_placement(update);
     }
 
     fn deliver_message(

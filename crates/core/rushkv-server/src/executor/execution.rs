@@ -262,6 +262,9 @@ impl Server {
         match route {
             Route::Serve if self.is_inactive_for(header) => return self.refer_request(host, header),
             Route::Serve if let Some(wait) = self.check_holds(host, request) => return Some(wait),
+            Route::Serve if is_write && self.must_pause_publisher(request) => {
+                return Some(Wait::Route(*partition));
+            }
             Route::Serve if self.refuse_new_data(host, request) => return None,
             Route::Serve if let Some(wait) = self.check_ttl_origin(request) => return Some(wait),
 

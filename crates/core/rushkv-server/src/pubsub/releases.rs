@@ -2,18 +2,23 @@
 //!
 //! A message for a channel of another partition is *relayed*: the server publishes it there like a client. The reply waits for
 //! that, so that the next message of the publisher cannot overtake it. Each slot has at most one relay in progress.
+//!
+//! Messages are not in the log, so a successor that commits their request cannot release them. A planned change of primary
+//! therefore waits for the unreleased ones, and no request that may publish starts meanwhile.
 
 use std::collections::{BTreeMap, VecDeque};
 
+use rushkv_commands::Command;
 use rushkv_commands::notifications::EventFlags;
 use rushkv_commands::publications::{ChannelKind, MAX_CHANNEL_BYTES, Message, Publication, find_routing_key};
 use rushkv_pubsub::Delivery;
+use rushkv_replication::TransactionToken;
 use rushkv_types::driver::Host;
 use rushkv_types::{Duration, Epoch, Instant, PartitionId, Slot, Version, compute_slot, get_partition};
 
 use crate::Server;
 use crate::executor::commits::Dependency;
-use crate::executor::request::{Destination, Origin, Request};
+use crate::executor::request::{Destination, Origin, Request, WatchRole};
 use crate::executor::waiting::Wait;
 
 /// The longest wait of a reply for its relays. The request has taken effect, and its client must not time out.
@@ -30,6 +35,8 @@ pub(crate) struct PendingPublications {
     epoch: Epoch,
     publications: Vec<Publication>,
     pub memory_bytes: usize,
+    /// Delays a planned change of primary until the release.
+    _token: Option<TransactionToken>,
 }
 
 /// Identifies the relayed messages of one request.
@@ -77,7 +84,23 @@ impl Server {
         self.pubsub.is_used = true;
         let publications = self.store.take_publications();
         let memory_bytes = publications.iter().map(Publication::get_memory_bytes).sum();
-        PendingPublications { epoch: self.get_primary_epoch(partition), publications, memory_bytes }
+        let (epoch, _token) =
+            (self.get_primary_epoch(partition), self.replicator.begin_transaction(partition));
+        PendingPublications { epoch, publications, memory_bytes, _token }
+    }
+
+    /// Returns whether the write `request` may publish, and must wait for a planned change of primary. That change waits for
+    /// the transactions with watches, so those continue.
+    #[inline]
+    pub(crate) fn must_pause_publisher(&self, Request { header, commands, .. }: &Request<'_>) -> bool {
+        let may_publish = |command: &Command<'_>| {
+            command.get_script_command().is_some() || command.iter_channels().next().is_some()
+        };
+        !self.pubsub.link_revisions.is_empty()
+            && self.replicator.begin_transaction(header.partition).is_none()
+            && header.origin.watch_role == WatchRole::None
+            && !header.has_long_work()
+            && (self.pubsub.receives_events || commands.iter().any(may_publish))
     }
 
     /// Adds the publications of the request that has just executed to its reply, which is the last that waits in `partition`.

@@ -1,8 +1,9 @@
 //! Pub/sub. Its oracle checks every push.
 
 use rushkv_sim::driver::{LinkEffect, MILLISECOND};
+use rushkv_sim::plan::FaultKind;
 
-use crate::harness::{CRASH, POWER_LOSS, run_adjusted_script, run_script};
+use crate::harness::{CRASH, POWER_LOSS, Script, run_adjusted_script, run_script};
 
 #[test]
 fn delivery_resumes_within_200_ms_of_the_failure_of_a_primary() {
@@ -46,5 +47,44 @@ fn lost_registration_is_repeated_although_its_link_keeps_delivering() {
             script.execute_in_session(publisher, "PUBLISH busy m");
         }
         assert_eq!(script.execute_in_session(publisher, "PUBLISH late m"), "1");
+    });
+}
+
+/// Drains or stops the primary repeatedly, each time after `impair_cluster`, and requires the hub to get every acknowledged message.
+fn check_planned_changes(impair_cluster: impl Fn(&mut Script)) {
+    for fault in [FaultKind::Drain, FaultKind::Shutdown] {
+        run_adjusted_script(
+            |plan| (plan.topology.server_count, plan.tuning.min_failure_timeout_ms) = (4, 100),
+            |script| {
+                script.simulation.start_pubsub(1).unwrap();
+                let start_time = script.simulation.world.now;
+                for _ in 0..6 {
+                    let primary = script.get_primary();
+                    impair_cluster(script);
+                    script.inject_fault(&[primary], fault.clone(), 1_000);
+                    script.wait_until(|script| script.get_primary() != primary);
+                    script.run_for(3_000);
+                }
+                let end_time = script.simulation.world.now;
+                script.run_for(500);
+                script.simulation.check_hub_completeness(start_time..end_time).unwrap();
+                script.simulation.finish_pubsub().unwrap();
+            },
+        );
+    }
+}
+
+#[test]
+fn planned_change_loses_no_message_whose_commit_is_slower_than_the_managers() {
+    check_planned_changes(|script| {
+        script.inject_fault(&script.list_members(), FaultKind::SlowDiskMs(8), 1_000)
+    });
+}
+
+#[test]
+fn planned_change_loses_no_message_that_arrives_after_those_of_the_successor() {
+    check_planned_changes(|script| {
+        let hub = script.simulation.operator.endpoint;
+        script.impair_link(&[script.get_primary()], &[hub], LinkEffect::DelayMs(30), 1_000);
     });
 }

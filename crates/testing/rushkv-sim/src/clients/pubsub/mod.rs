@@ -3,6 +3,7 @@
 mod oracle;
 
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
 use std::sync::Arc;
 
 use rushkv_client::{CallError, CallResult, ClientSettings, Request, Transport};
@@ -287,7 +288,9 @@ impl PubSubLoad {
             match (&mut connection.role, reply.as_error()) {
                 (Role::Subscriber(_), Some(_)) => return Ok(false),
                 (Role::Subscriber(receptions), None) => self.oracle.check_push(receptions, &reply)?,
-                (Role::Publisher(_, outstanding), None) => _ = outstanding.pop_front(),
+                (Role::Publisher(_, outstanding), None) => {
+                    self.oracle.acknowledged_numbers.extend(outstanding.pop_front().flatten().map(|id| id.1))
+                }
                 (Role::Publisher(_, outstanding), Some(error)) => {
                     let message_id =
                         outstanding.pop_front().flatten().filter(|_| !error.starts_with(b"UNCERTAIN"));
@@ -306,6 +309,7 @@ impl PubSubLoad {
         for ((index, message_id), result) in std::mem::take(&mut self.finished_calls) {
             self.idle_publishers[index] =
                 Some(if result.is_ok() { message_id.0 } else { self.create_publisher() });
+            self.oracle.acknowledged_numbers.extend(result.is_ok().then_some(message_id.1));
             if matches!(result, Err(CallError::NotApplied(_))) {
                 self.oracle.record_refusal(message_id)?;
             }
@@ -399,6 +403,14 @@ impl Simulation {
                 ViolationKind::Availability,
                 format!("subscriber {index} gets no messages for {name}"),
             ))
+        })
+    }
+
+    /// Requires the hub to have received each acknowledged message whose request was sent within `period`.
+    pub fn check_hub_completeness(&self, period: Range<Time>) -> Result<(), Violation> {
+        let load = self.pubsub.as_ref().expect("pub/sub has started");
+        SUBSCRIPTIONS.into_iter().try_for_each(|(_, name, channels)| {
+            load.oracle.check_completeness(&load.hub_subscriber.1[name], channels, &period)
         })
     }
 

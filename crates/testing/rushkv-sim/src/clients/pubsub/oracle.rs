@@ -1,6 +1,7 @@
 //! The oracle of pub/sub: each subscription gets a message at most once, in the order of its publisher, and never a refused one.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use rushkv_resp::Reply;
 
@@ -25,6 +26,8 @@ pub(super) struct Oracle {
     /// The numbers of the messages that were reported as not applied, and of those that have been received.
     refused_numbers: BTreeSet<u64>,
     received_numbers: BTreeSet<u64>,
+    /// The numbers of the messages whose publishers have got a reply without an error.
+    pub acknowledged_numbers: BTreeSet<u64>,
 }
 
 /// What one subscription has received.
@@ -60,6 +63,26 @@ impl Oracle {
                 format!("the refused message {number} was delivered"),
             )),
             false => Ok(()),
+        }
+    }
+
+    /// Checks that `reception` has each acknowledged message of `channels` whose request was sent within `period`.
+    pub(super) fn check_completeness(
+        &self,
+        reception: &Reception,
+        channels: &[&str],
+        period: &Range<Time>,
+    ) -> Result<(), Violation> {
+        let lost_messages: Vec<_> = (self.acknowledged_numbers.difference(&reception.numbers))
+            .map(|&number| &self.messages[number as usize])
+            .filter(|(channel, time)| channels.contains(&channel.as_str()) && period.contains(time))
+            .collect();
+        match lost_messages[..] {
+            [] => Ok(()),
+            _ => Err(create_violation(
+                ViolationKind::History,
+                format!("acknowledged messages are lost: {lost_messages:?}"),
+            )),
         }
     }
 
