@@ -33,7 +33,9 @@ pub use map::{
 pub use prefetch::{prefetch_start, prefetch_value};
 pub use progress::JobProgress;
 pub use random::Random;
-pub use slot::{SLOT_COUNT, Slot, compute_slot, get_hash_key, get_partition, get_slot_range};
+pub use slot::{
+    SLOT_COUNT, Slot, append_slot_suffix, compute_slot, get_hash_key, get_partition, get_slot_range,
+};
 pub use time::{CLOCK_ROUNDING_ERROR_MS, Duration, Instant, MAX_CLOCK_SKEW_MS, ManagerInstant, WallTime};
 pub use turn_share::{CLIENT_TIME_PER_TURN, LARGE_OUTPUT_BYTES, TurnShare};
 

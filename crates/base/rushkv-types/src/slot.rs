@@ -52,6 +52,23 @@ pub fn compute_slot(key: &[u8]) -> Slot {
     compute_crc16(get_hash_key(key)) % SLOT_COUNT as u16
 }
 
+/// Appends a colon and the lowest number that moves `key` to `slot`, unless `key` has a hash tag.
+pub fn append_slot_suffix(key: &mut Vec<u8>, slot: Slot) {
+    if get_hash_key(key).len() < key.len() {
+        return;
+    }
+    key.push(b':');
+    let mut prefix_digest = CRC16.digest();
+    prefix_digest.update(key);
+    let has_slot = |suffix: &String| {
+        let mut digest = prefix_digest.clone();
+        digest.update(suffix.as_bytes());
+        digest.finalize() % SLOT_COUNT as u16 == slot
+    };
+    let suffix = (0..u32::MAX).map(|number| number.to_string()).find(has_slot);
+    key.extend(suffix.expect("the numbers cover all slots").bytes());
+}
+
 /// Returns the partition that owns `slot`.
 #[inline]
 pub fn get_partition(slot: Slot, partition_count: u32) -> PartitionId {

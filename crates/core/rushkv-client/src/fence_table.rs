@@ -1,7 +1,7 @@
 //! The slots in which an uncertain write may still take effect.
 
 use std::collections::BTreeMap;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use rushkv_types::Slot;
@@ -13,8 +13,15 @@ pub(crate) struct Scope {
     pub slot: Option<Slot>,
 }
 
+impl Scope {
+    /// Overlaps no call.
+    pub const NONE: Self = Self { partition_index: usize::MAX, slot: None };
+}
+
 #[derive(Debug, Default)]
 struct SharedFences {
+    /// The number of guards with [`FenceGuard::has_items`].
+    item_guard_count: AtomicUsize,
     /// Whether `counts` has entries. Calls read it without the lock.
     has_fences: AtomicBool,
     counts: Mutex<BTreeMap<Scope, usize>>,
@@ -26,17 +33,23 @@ pub struct FenceTable(Arc<SharedFences>);
 
 impl FenceTable {
     /// Blocks the calls that overlap `scope` until the guard is dropped.
-    pub(crate) fn add_fence(&self, scope: Scope) -> FenceGuard {
+    pub(crate) fn add_fence(&self, scope: Scope, has_items: bool) -> FenceGuard {
+        self.0.item_guard_count.fetch_add(has_items.into(), Ordering::SeqCst);
         let mut counts = self.lock_counts();
         *counts.entry(scope).or_default() += 1;
         self.0.has_fences.store(true, Ordering::SeqCst);
-        FenceGuard { table: self.clone(), scope }
+        FenceGuard { table: self.clone(), scope, has_items }
     }
 
     /// Returns whether any uncertain write, or any return of popped items, is unfinished.
     #[inline]
     pub fn has_fences(&self) -> bool {
         self.0.has_fences.load(Ordering::SeqCst)
+    }
+
+    /// Returns whether the end of the program could lose the items of a pop that no caller has received.
+    pub fn has_undelivered_items(&self) -> bool {
+        self.0.item_guard_count.load(Ordering::SeqCst) > 0
     }
 
     /// Returns whether a fence overlaps `scope`.
@@ -57,10 +70,13 @@ impl FenceTable {
 pub(crate) struct FenceGuard {
     table: FenceTable,
     pub scope: Scope,
+    /// Whether it belongs to a pop without a caller, or to the return of its items.
+    has_items: bool,
 }
 
 impl Drop for FenceGuard {
     fn drop(&mut self) {
+        self.table.0.item_guard_count.fetch_sub(self.has_items.into(), Ordering::SeqCst);
         let mut counts = self.table.lock_counts();
         let count = counts.get_mut(&self.scope).expect("a guard is counted");
         *count -= 1;
@@ -81,12 +97,12 @@ mod tests {
         let scopes = [(1, Some(7)), (1, Some(8)), (1, None), (2, None)]
             .map(|(partition_index, slot)| Scope { partition_index, slot });
         let list_blocked = || scopes.map(|scope| table.is_blocked(scope));
-        let [first_guard, second_guard] = [(); 2].map(|()| table.clone().add_fence(scopes[0]));
+        let [first_guard, second_guard] = [(); 2].map(|()| table.clone().add_fence(scopes[0], false));
         drop(first_guard);
         assert_eq!(list_blocked(), [true, false, true, false]);
         drop(second_guard);
         assert!(!table.has_fences());
-        let _guard = table.add_fence(scopes[2]);
+        let _guard = table.add_fence(scopes[2], false);
         assert_eq!(list_blocked(), [true, true, true, false]);
     }
 }

@@ -1,11 +1,20 @@
 //! The write that puts the items of a blocking pop back, if its reply is never sent.
+//!
+//! A process that has undelivered items keeps them until a primary has accepted one of two writes. `RKV.RETURN` puts them back
+//! at most once, or shows that they must not return. If it fails, a *dead letter* stores them in a hash beside their key.
 
 use std::borrow::Cow;
 
+use rushkv_resp::limits::MAX_KEY_BYTES;
 use rushkv_resp::{Reply, encode_request, parse_reply, split_arguments};
-use rushkv_types::{Epoch, Slot, Version, compute_slot};
+use rushkv_types::{Epoch, Slot, Version, append_slot_suffix, compute_slot};
 
 use crate::command::Command;
+
+/// Follows the key of a pop in the name of its dead letters.
+const DEAD_LETTER_SUFFIX: &[u8] = b":rkv-undelivered";
+/// The longest prefix of a key that leaves room for both suffixes.
+const MAX_DEAD_LETTER_PREFIX_BYTES: usize = MAX_KEY_BYTES - 32;
 
 /// From where a blocking pop takes its items.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -33,6 +42,31 @@ impl ItemReturn {
         let (arguments, mut command) = (split_arguments(&self.command), Vec::new());
         let pop_id = [arguments[2], b"@", epoch.to_string().as_bytes()].concat();
         encode_request(&mut command, &[&arguments[..2], &[&pop_id], &arguments[3..]].concat());
+        command
+    }
+
+    /// Returns the name of the hash for the dead letters. It has the slot of the key, and the prefix that its user may write.
+    pub fn build_dead_letter_key(&self) -> Vec<u8> {
+        let key = split_arguments(&self.command)[1];
+        let mut name = [&key[..key.len().min(MAX_DEAD_LETTER_PREFIX_BYTES)], DEAD_LETTER_SUFFIX].concat();
+        append_slot_suffix(&mut name, self.slot);
+        name
+    }
+
+    /// Returns the dead letter, an `HSET` that release 0.3.0 executes too, and that may be repeated. Each field has the version of the
+    /// pop, the index of the item in its reply, and any score. A pop that may not have committed needs its `epoch` to be unique.
+    pub fn encode_dead_letter(&self, epoch: Option<Epoch>) -> Vec<u8> {
+        let (arguments, mut command) = (split_arguments(&self.command), Vec::new());
+        let epoch_suffix = epoch.map(|epoch| format!("@{epoch}")).unwrap_or_default();
+        let items =
+            if arguments[3] == b"ZADD" { arguments[6..].rchunks(2) } else { arguments[5..].rchunks(1) };
+        let mut hash_arguments = vec![Cow::from(&b"HSET"[..]), self.build_dead_letter_key().into()];
+        for (index, item) in items.enumerate() {
+            let (value, score) = item.split_last().expect("a chunk is not empty");
+            let id = [arguments[2], format!("{epoch_suffix}:{index}").as_bytes()].concat();
+            hash_arguments.extend([[&[&id[..]], score].concat().join(&b':').into(), Cow::from(*value)]);
+        }
+        encode_request(&mut command, &hash_arguments);
         command
     }
 }
@@ -90,17 +124,47 @@ impl PopSource {
 
 #[cfg(test)]
 mod tests {
-    use rushkv_resp::split_arguments;
-
+    use super::*;
     use crate::resolve_command;
 
     /// Returns the push that undoes `command`, whose reply has the lines `reply`.
     fn describe_return(command: &str, reply: &str) -> Option<String> {
         let arguments: Vec<_> = command.split(' ').map(str::as_bytes).collect();
         let source = resolve_command(&arguments).unwrap().get_pop_source()?;
-        let item_return = source
-            .build_return(format!("{reply} ").replace(' ', "\r\n").as_bytes(), rushkv_types::Version(1))?;
+        let item_return =
+            source.build_return(format!("{reply} ").replace(' ', "\r\n").as_bytes(), Version(1))?;
         String::from_utf8(split_arguments(&item_return.command)[3..].join(&b' ')).ok()
+    }
+
+    #[test]
+    fn dead_letter_has_each_item_in_the_order_of_its_reply() {
+        for (source, reply, epoch, expected) in [
+            (PopSource::ListHead, "*2 $3 {k} *2 $1 a $1 b ", None, "7:0 a 7:1 b"),
+            (
+                PopSource::SortedSet,
+                "*2 $3 {k} *2 *2 $1 a $1 1 *2 $1 b $1 2 ",
+                Some(Epoch(3)),
+                "7@3:0:1 a 7@3:1:2 b",
+            ),
+        ] {
+            let item_return = source.build_return(reply.replace(' ', "\r\n").as_bytes(), Version(7)).unwrap();
+            let command = split_arguments(&item_return.encode_dead_letter(epoch)).join(&b' ');
+            assert_eq!(String::from_utf8(command).unwrap(), format!("HSET {{k}}:rkv-undelivered {expected}"));
+        }
+    }
+
+    #[test]
+    fn dead_letter_has_the_slot_of_any_key() {
+        let long_key = format!("{}{{tag}}", "k".repeat(MAX_KEY_BYTES - 5));
+        for key in ["", "jobs", "a{b", "{}a", "a}{", "user:{7}:jobs", &long_key] {
+            let reply = format!("*2\r\n${}\r\n{key}\r\n$1\r\na\r\n", key.len());
+            let name = PopSource::ListHead
+                .build_return(reply.as_bytes(), Version(7))
+                .unwrap()
+                .build_dead_letter_key();
+            assert_eq!(compute_slot(&name), compute_slot(key.as_bytes()), "{key}");
+            assert!(name.len() <= MAX_KEY_BYTES);
+        }
     }
 
     #[test]

@@ -6,8 +6,8 @@
 //!
 //! | Record | Name | Value |
 //! |---|---|---|
-//! | partition | `p` | the version of the oldest pop that may return, 0 |
-//! | key | `q`, key | the same version, the latest deadline of the key or 0, the highest version that has returned, then epochs, each with the version of its last direct pop |
+//! | partition | `p` | the version of its first pop, and that of the oldest pop that no deletion has cancelled |
+//! | key | `q`, key | the same versions, the latest deadline of the key or 0, the highest version that has returned, then epochs, each with the version of its last direct pop |
 //! | returns | `u`, key | the lowest version for which the record is complete, then the versions that have returned |
 //!
 //! The epochs tell a former primary whether its pop has committed: an entry commits only after the earlier ones of its epoch.
@@ -37,6 +37,8 @@ const MAX_RETURN_COUNT: usize = 16_384;
 
 #[derive(Clone, PartialEq)]
 struct PopRecord {
+    /// The record of earlier pops has been swept, so nothing shows whether they may return.
+    first_pop_version: Version,
     min_pop_version: Version,
     key_deadline: Option<WallTime>,
     max_returned_version: Version,
@@ -52,10 +54,13 @@ impl PopRecord {
     /// A record that has expired is still valid, because it is maintained until the sweep deletes it.
     fn read_record(view: &dyn View, key: Key<'_>) -> std::result::Result<Option<Self>, Miss> {
         Ok(view.get_header(key)?.and_then(|header| {
-            let (&[version, deadline, returned_version, ref pops @ ..], []) = header.value.as_chunks() else {
+            let (&[first_version, version, deadline, returned_version, ref pops @ ..], []) =
+                header.value.as_chunks()
+            else {
                 return None;
             };
             Some(Self {
+                first_pop_version: Version(u64::from_le_bytes(first_version)),
                 min_pop_version: Version(u64::from_le_bytes(version)),
                 key_deadline: Some(u64::from_le_bytes(deadline)).filter(|&deadline| deadline > 0),
                 max_returned_version: Version(u64::from_le_bytes(returned_version)),
@@ -66,9 +71,14 @@ impl PopRecord {
     }
 
     fn put_record(self, key: Key<'_>, environment: &Environment, mutations: &mut MutationBuffer) {
-        let fields = [self.min_pop_version.0, self.key_deadline.unwrap_or(0), self.max_returned_version.0]
-            .into_iter()
-            .chain(self.last_pops.into_iter().flatten());
+        let fields = [
+            self.first_pop_version.0,
+            self.min_pop_version.0,
+            self.key_deadline.unwrap_or(0),
+            self.max_returned_version.0,
+        ]
+        .into_iter()
+        .chain(self.last_pops.into_iter().flatten());
         let value: SmallVec<[u8; 64]> = fields.flat_map(u64::to_le_bytes).collect();
         let header = Header {
             object_type: ObjectType::String,
@@ -115,9 +125,11 @@ impl Context<'_> {
         .map(|(key, deadline, epoch)| (key, deadline, epoch, PopRecord::read_record(self.view, key)));
         let version = environment.get_write_version();
         for (record_key, key_deadline, epoch, old_record) in records {
-            let old_record = old_record?.filter(|record| !record.is_key_expired(&environment));
+            let mut old_record = old_record?;
+            let expired_record = old_record.take_if(|record| record.is_key_expired(&environment));
             let new_record = PopRecord {
-                min_pop_version: version,
+                first_pop_version: version,
+                min_pop_version: expired_record.map_or(Version::NONE, |_| version),
                 key_deadline,
                 max_returned_version: Version::NONE,
                 retained_until: 0,
@@ -192,18 +204,21 @@ pub(crate) fn execute_return(context: &mut Context<'_>, arguments: &[&[u8]]) -> 
     let (Some(partition_record), Some(record)) = (partition_record, record) else {
         return fail_with(format!("ERR the key has had no blocking pop in the last {RETENTION_MS} ms"));
     };
+    if pop_version < partition_record.min_pop_version.max(record.min_pop_version)
+        || context.environment.has_passed(record.key_deadline)?
+    {
+        context.reply.write_integer(0);
+        return Ok(());
+    }
+    if pop_version < partition_record.first_pop_version.max(record.first_pop_version) {
+        return fail_with(format!("ERR the pop with version {pop_version} precedes the records of its key"));
+    }
     if let Some(epoch) = pop_epoch
         && !record.last_pops.iter().any(|pop| pop[0] == epoch && pop[1] >= pop_version.0)
     {
         if record.last_pops.get(MAX_EPOCH_COUNT - 1).is_some_and(|oldest_pop| oldest_pop[0] > epoch) {
             return fail_with(format!("ERR the pop with epoch {epoch} is too old; it may have committed"));
         }
-        context.reply.write_integer(0);
-        return Ok(());
-    }
-    if pop_version < partition_record.min_pop_version.max(record.min_pop_version)
-        || context.environment.has_passed(record.key_deadline)?
-    {
         context.reply.write_integer(0);
         return Ok(());
     }

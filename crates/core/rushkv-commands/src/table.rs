@@ -273,6 +273,7 @@ const DEFINITIONS: &[CommandSpec] = &[
     define_server("rkv.verify", 2, Access::Admin),
     define_server("rkv.changes", 2, Access::Read),
     define_server("rkv.export", -3, Access::Admin),
+    define_server("rkv.returns", -2, Access::Admin),
     define_server("rkv.hot", -2, Access::Admin),
     define_server("rkv.history", 4, Access::Admin),
     define_server("rkv.dbsize", 1, Access::Read),

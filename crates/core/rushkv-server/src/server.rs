@@ -219,6 +219,7 @@ impl Server {
             key_count: store.key_count,
             archive_lag_seconds: self.archiver.compute_lag(self.now).as_secs(),
             has_archive_store: self.settings.archive.is_some(),
+            pending_return_count: self.undelivered_items.get_return_count(),
             archive_gap_count: self.archiver.gap_count,
             map_revision: self.replicator.get_map().revision,
         }

@@ -66,6 +66,15 @@ impl MemoryBudget {
         self.connections.borrow().get(&id).inspect(|(_, task)| task.abort());
     }
 
+    /// Ends the tasks of all connections, and waits until their state has been dropped.
+    pub async fn close_all_connections(&self) {
+        let tasks: Vec<_> = self.connections.borrow().values().map(|(_, task)| task.clone()).collect();
+        tasks.iter().for_each(AbortHandle::abort);
+        while !tasks.iter().all(AbortHandle::is_finished) {
+            tokio::task::yield_now().await;
+        }
+    }
+
     pub fn describe_thread(&self, backends: &Backends) -> ThreadState {
         ThreadState {
             connection_count: self.connections.borrow().len(),

@@ -47,7 +47,7 @@ use anyhow::{Context, bail, ensure};
 use rushkv_cli_support::address::{parse_address, resolve_address};
 use rushkv_cli_support::frontend::{Frontend, FrontendOptions};
 use rushkv_cli_support::size::parse_size;
-use rushkv_client::{CallError, Client, ReadOptions, Request};
+use rushkv_client::{CallError, Client, FenceTable, ReadOptions, Request};
 use rushkv_commands::{Command, CommandError, execute_keyless_command};
 use rushkv_resp::{Reply, ReplyWriter};
 use rushkv_runtime::{
@@ -138,6 +138,8 @@ enum Message {
     StateRequested(std::sync::mpsc::Sender<ThreadState>),
     /// The thread drops the sender once its connections have finished, and their items are back in their keys.
     StopRequested(oneshot::Sender<()>),
+    /// The thread closes its connections, and drops the sender once they have passed their undelivered items to their clients.
+    CloseRequested(oneshot::Sender<()>),
 }
 
 /// Returns the frontend of `options`, with the timeouts and limits of its native clients.
@@ -219,20 +221,38 @@ pub fn run_proxy(options: &ProxyOptions) -> anyhow::Result<()> {
             () = wait_for_signal() => {}
         }
         tokio::select! {
-            () = stop_threads(&senders) => Ok(()),
+            () = notify_threads(&senders, Message::StopRequested) => return Ok(()),
             () = wait_for_signal() => bail!("a second signal has ended the proxy before its clients had all replies"),
-            () = tokio::time::sleep(SHUTDOWN_TIMEOUT) => {
-                bail!("clients still lack replies, or writes are still uncertain, {SHUTDOWN_TIMEOUT:?} after the signal")
-            }
+            () = tokio::time::sleep(SHUTDOWN_TIMEOUT) => {}
         }
+        tokio::select! {
+            () = return_undelivered_items(&senders, &settings.frontend.cluster.settings.fences) => {}
+            () = wait_for_signal() => bail!("a second signal has ended the proxy before its popped items had returned"),
+        }
+        bail!("clients still lacked replies, or writes were still uncertain, {SHUTDOWN_TIMEOUT:?} after the signal")
     })
 }
 
-async fn stop_threads(threads: &[mpsc::Sender<Message>]) {
+/// Closes all connections, and waits until no popped item depends on this process. It has no disk, so that has no deadline.
+async fn return_undelivered_items(threads: &[mpsc::Sender<Message>], fences: &FenceTable) {
+    notify_threads(threads, Message::CloseRequested).await;
+    if fences.has_undelivered_items() {
+        tracing::warn!("waiting for a primary to take back popped items; a second signal loses them");
+    }
+    while fences.has_undelivered_items() {
+        tokio::time::sleep(STOP_CHECK_INTERVAL).await;
+    }
+}
+
+/// Sends each thread a message from `create_message`, and waits until all have dropped its sender.
+async fn notify_threads(
+    threads: &[mpsc::Sender<Message>],
+    create_message: fn(oneshot::Sender<()>) -> Message,
+) {
     let mut receivers = Vec::new();
     for thread in threads {
         let (sender, receiver) = oneshot::channel();
-        _ = thread.send(Message::StopRequested(sender)).await;
+        _ = thread.send(create_message(sender)).await;
         receivers.push(receiver);
     }
     for receiver in receivers {
@@ -294,6 +314,14 @@ async fn serve_connections(
             Message::Connected(connection) => connection,
             Message::StateRequested(sender) => {
                 _ = sender.send(budget.describe_thread(&backends));
+                continue;
+            }
+            Message::CloseRequested(sender) => {
+                let budget = budget.clone();
+                tokio::task::spawn_local(async move {
+                    budget.close_all_connections().await;
+                    drop(sender);
+                });
                 continue;
             }
             Message::StopRequested(sender) => {

@@ -11,7 +11,7 @@ use rushkv_resp::{ParsedRequest, Reply, RequestParser, parse_reply, split_argume
 use tokio::sync::{mpsc, oneshot};
 
 use super::config::ClientConfig;
-use super::driver::{Driver, Responder, TaskGuard, send_response};
+use super::driver::{Driver, Responder, TurnTask, send_response};
 use crate::{BatchId, CallError, ClientCounters, Request, WriteId};
 
 /// The unfinished calls of one waiting client. A server holds twice as many per connection, and refuses further ones.
@@ -52,7 +52,7 @@ impl RawResponse {
 #[derive(Clone)]
 pub struct Client {
     driver: Arc<Driver>,
-    turn_task: Arc<TaskGuard>,
+    turn_task: Arc<TurnTask>,
     waiting_client: Arc<OnceLock<Client>>,
     /// Sends the abandonable calls. On shared connections, a backlog of other calls would delay their abandonment.
     abandoning_client: Arc<OnceLock<Client>>,
@@ -64,7 +64,7 @@ impl Client {
     /// Creates a client that connects in the background. It must be called within a tokio runtime.
     pub fn new(config: ClientConfig) -> Self {
         let driver = Arc::new(Driver::new(config));
-        let turn_task = Arc::new(TaskGuard::spawn_task(driver.clone().run_turns()));
+        let turn_task = Arc::new(TurnTask::spawn_task(driver.clone()));
         Self {
             driver,
             turn_task,
@@ -222,7 +222,7 @@ impl WriteGuard<'_> {
         self.driver.update_core(|core, _| {
             core.abandon_write(id);
             let result = self.call.receiver.try_recv().ok()?;
-            let reply = self.pop_source.filter(|_| core.may_withhold_items()).zip(result.as_ref().ok());
+            let reply = self.pop_source.zip(result.as_ref().ok());
             let Some(item_return) = reply.and_then(|(source, reply)| {
                 source.build_return(&reply.bytes, rushkv_types::Version(reply.version))
             }) else {
@@ -244,7 +244,7 @@ impl Drop for WriteGuard<'_> {
 pub struct PendingCall {
     receiver: oneshot::Receiver<Result<RawResponse, CallError>>,
     /// Keeps the client running if every handle is dropped.
-    _turn_task: Arc<TaskGuard>,
+    _turn_task: Arc<TurnTask>,
 }
 
 impl Future for PendingCall {

@@ -5,6 +5,7 @@
 
 use std::collections::BTreeMap;
 use std::io;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use rushkv_types::Instant;
@@ -28,10 +29,10 @@ pub(super) enum Responder {
 }
 
 /// Aborts a task when dropped.
-pub(super) struct TaskGuard(AbortHandle);
+struct TaskGuard(AbortHandle);
 
 impl TaskGuard {
-    pub fn spawn_task(task: impl Future<Output = ()> + Send + 'static) -> Self {
+    fn spawn_task(task: impl Future<Output = ()> + Send + 'static) -> Self {
         Self(tokio::spawn(task).abort_handle())
     }
 }
@@ -42,12 +43,31 @@ impl Drop for TaskGuard {
     }
 }
 
+/// Ends the turns of a driver when dropped, but not before the undelivered items of pops have returned.
+pub(super) struct TurnTask(Arc<Driver>);
+
+impl TurnTask {
+    pub fn spawn_task(driver: Arc<Driver>) -> Self {
+        tokio::spawn(driver.clone().run_turns());
+        Self(driver)
+    }
+}
+
+impl Drop for TurnTask {
+    fn drop(&mut self) {
+        self.0.is_unused.store(true, Ordering::SeqCst);
+        self.0.turn_request.notify_one();
+    }
+}
+
 /// The state that callers and tasks share.
 pub(super) struct Driver {
     pub(super) config: ClientConfig,
     core: Mutex<ClientCore<Responder>>,
     origin: tokio::time::Instant,
     turn_request: Notify,
+    /// Whether the last handle and the last future have been dropped.
+    is_unused: AtomicBool,
 }
 
 impl Driver {
@@ -55,7 +75,13 @@ impl Driver {
         let settings =
             ClientSettings { addresses: config.settings.list_known_addresses(), ..config.settings.clone() };
         let core = Mutex::new(ClientCore::new(settings, draw_client_seed()));
-        Self { config, core, origin: tokio::time::Instant::now(), turn_request: Notify::new() }
+        Self {
+            config,
+            core,
+            origin: tokio::time::Instant::now(),
+            turn_request: Notify::new(),
+            is_unused: AtomicBool::new(false),
+        }
     }
 
     pub fn lock_core(&self) -> MutexGuard<'_, ClientCore<Responder>> {
@@ -73,10 +99,10 @@ impl Driver {
         Instant::ZERO + self.origin.elapsed()
     }
 
-    pub async fn run_turns(self: Arc<Self>) {
+    async fn run_turns(self: Arc<Self>) {
         let mut transport = TaskTransport { driver: self.clone(), connections: BTreeMap::new() };
         let mut timer = std::pin::pin!(tokio::time::sleep_until(self.origin));
-        loop {
+        while !self.is_unused.load(Ordering::SeqCst) || self.config.settings.fences.has_undelivered_items() {
             let deadline =
                 self.lock_core().finish_turn(self.read_clock(), &mut transport, &mut send_response);
             let deadline = self.origin + (deadline - Instant::ZERO);

@@ -36,7 +36,7 @@ impl<Token> ClientCore<Token> {
             let call = self.calls.get_call(index);
             let may_take_items =
                 call.pop_source.is_some() && (call.is_uncertain || matches!(call.phase, Phase::Sent(_)));
-            let guard = may_take_items.then(|| Box::new(self.block_slot(call.slot, &call.request)));
+            let guard = may_take_items.then(|| Box::new(self.block_slot(call.slot, &call.request, true)));
             let call = self.calls.get_call_mut(index);
             call.guard = guard;
             call.is_abandoned = true;

@@ -61,8 +61,8 @@ impl<Token> ClientCore<Token> {
     }
 
     /// Delays the new calls that overlap one for `slot` with `commands`, until the guard is dropped.
-    pub(super) fn block_slot(&self, slot: Slot, commands: &[u8]) -> FenceGuard {
-        self.settings.fences.add_fence(self.get_scope(slot, commands))
+    pub(super) fn block_slot(&self, slot: Slot, commands: &[u8], has_items: bool) -> FenceGuard {
+        self.settings.fences.add_fence(self.get_scope(slot, commands), has_items)
     }
 
     /// Makes the new call `index` wait for the fences of its slot.
@@ -89,7 +89,7 @@ impl<Token> ClientCore<Token> {
     /// Starts the fence of the uncertain write `index`, which takes over its session slot.
     pub(super) fn add_fence(&mut self, index: CallIndex) {
         let call = self.calls.get_call(index);
-        let fence = (self.block_slot(call.slot, &call.request), call.pop_source);
+        let fence = (self.block_slot(call.slot, &call.request, call.pop_source.is_some()), call.pop_source);
         let envelope = self.calls.get_call_mut(index).envelope.take().expect("a sent write has an envelope");
         self.fences.unanswered.insert(envelope.sequence, fence);
         self.fences.unsent.push(envelope);
@@ -113,7 +113,7 @@ impl<Token> ClientCore<Token> {
     /// Sends the new fences, removes the finished ones, and lets the calls that wait for those continue.
     #[inline]
     pub(super) fn advance_fences(&mut self, now: Instant, is_tick: bool) {
-        self.send_returns(now);
+        self.send_returns(now, is_tick);
         while let Some(envelope) = self.fences.unsent.pop() {
             let partition_index = self.fences.unanswered[&envelope.sequence].0.scope.partition_index;
             self.submit_fence(now, partition_index, envelope);

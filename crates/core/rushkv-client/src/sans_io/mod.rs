@@ -171,11 +171,13 @@ pub struct ClientCounters {
     pub decline_count: u64,
     /// Reads that shared the request of an identical one.
     pub shared_count: u64,
+    /// Pops whose undelivered items have been stored as [dead letters](rushkv_commands::ItemReturn::encode_dead_letter).
+    pub dead_letter_count: u64,
 }
 
 impl ClientCounters {
     /// Returns the name, the description and the value of each count, for reports.
-    pub fn list_counts(&self) -> [(&'static str, &'static str, u64); 6] {
+    pub fn list_counts(&self) -> [(&'static str, &'static str, u64); 7] {
         [
             ("retries", "Attempts of calls after their first.", self.retry_count),
             ("shed_calls", "Calls that were refused because their server is overloaded.", self.shed_count),
@@ -183,6 +185,11 @@ impl ClientCounters {
             ("backup_replies", "Calls that a backup answered.", self.backup_reply_count),
             ("declines", "Reads that a backup declined.", self.decline_count),
             ("shared_reads", "Reads that shared the request of an identical one.", self.shared_count),
+            (
+                "dead_letters",
+                "Pops whose undelivered items could not return to their key.",
+                self.dead_letter_count,
+            ),
         ]
     }
 }
@@ -583,10 +590,7 @@ impl<Token> ClientCore<Token> {
         complete: &mut impl FnMut(Token, CallResult<'_>),
     ) {
         let call = self.calls.get_call(index);
-        if call.is_abandoned
-            && self.may_withhold_items()
-            && self.return_popped_items(call.pop_source, &result)
-        {
+        if call.is_abandoned && self.return_popped_items(call.pop_source, &result) {
             result = Err(CallError::Uncertain(Cause::Abandoned));
         } else if self.calls.is_return(index) {
             self.finish_return(index, &result);

@@ -136,7 +136,7 @@ fn return_of_items_outlasts_the_expiry_of_its_envelope() {
 }
 
 #[test]
-fn abandoned_pop_keeps_its_reply_until_the_upgrade_is_finalized() {
+fn items_of_an_abandoned_pop_become_a_dead_letter_until_the_upgrade_is_finalized() {
     for version in [FeatureVersion::V0, FeatureVersion::V1] {
         let mut cluster = Cluster { feature_version: version, ..Cluster::new(1, |_| {}) };
         (0..PARTITION_COUNT).for_each(|partition| _ = cluster.submit_call(partition, false));
@@ -158,8 +158,14 @@ fn abandoned_pop_keeps_its_reply_until_the_upgrade_is_finalized() {
         cluster.client.abandon_write(id);
         cluster.servers[partition].is_frozen = false;
         cluster.advance_time(100);
-        let is_delivered = matches!(cluster.results[pop], Some(Ok(_)));
-        let expected = if version == FeatureVersion::V0 { (true, 0) } else { (false, 1) };
-        assert_eq!((is_delivered, cluster.partitions[partition].log.len()), expected, "{version:?}");
+        assert!(matches!(cluster.results[pop], Some(Err(CallError::Uncertain(_)))), "{version:?}");
+        let reply = b"*2\r\n$1\r\na\r\n$4\r\nitem\r\n";
+        let item_return = PopSource::ListHead.build_return(reply, Version(101)).unwrap();
+        let expected = if version == FeatureVersion::V0 {
+            item_return.encode_dead_letter(None)
+        } else {
+            item_return.command
+        };
+        assert_eq!(cluster.partitions[partition].log, [expected], "{version:?}");
     }
 }

@@ -132,6 +132,22 @@ fn repeated_return_has_no_effect_after_any_time() {
 }
 
 #[test]
+fn return_fails_if_a_later_pop_has_replaced_its_swept_record() {
+    for swept_names in [&[&b"qq"[..]][..], &[b"qq", b"p"]] {
+        let mut partition = Partition::default();
+        partition.check_script(&[("RPUSH q a b", ":2"), ("BLPOP q 0", "*2 $1 q $1 a")]);
+        let mut mutations = MutationBuffer::default();
+        for key in swept_names.iter().map(|name| Key::from_hidden(name)) {
+            mutations.push_key_deletion(key, &partition.get_header(key).unwrap().unwrap());
+        }
+        partition.apply_mutations(&mutations);
+        partition.run_line("BLPOP q 0");
+        assert!(partition.run_line("RKV.RETURN q 2 LPUSH q a").starts_with("-ERR the pop with version 2"));
+        partition.check_script(&[("DEL q", ":0"), ("RKV.RETURN q 2 LPUSH q a", ":0")]);
+    }
+}
+
+#[test]
 fn reply_of_a_native_pop_is_kept_for_as_long_as_its_items_may_return() {
     let mut partition = Partition::default();
     partition.run_line("RPUSH q a");

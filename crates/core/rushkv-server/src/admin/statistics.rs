@@ -48,6 +48,8 @@ pub struct ServerStatistics {
     pub client_buffer_bytes: usize,
     /// Requests that wait to be executed.
     pub parked_request_count: usize,
+    /// Pops whose undelivered items only this server has.
+    pub pending_return_count: usize,
     /// Partitions that this server has reconciled as their primary.
     pub primary_count: usize,
     /// Partitions of which this server holds a replica.
@@ -125,6 +127,7 @@ impl ServerStatistics {
             gauge("connections", "Open client connections.", self.connection_count as u64),
             gauge("client_buffer_bytes", "Memory of client connections.", self.client_buffer_bytes as u64),
             gauge("parked_requests", "Requests that wait to be executed.", self.parked_request_count as u64),
+            gauge("pending_returns", "Pops with undelivered items.", self.pending_return_count as u64),
             gauge("primaries", "Partitions of which this server is the primary.", self.primary_count as u64),
             gauge(
                 "backup_caches",

@@ -16,6 +16,7 @@ pub(super) struct SavedReturn {
     pub id: u64,
     pub partition: PartitionId,
     pub entry: EntryId,
+    pub precedes_finalization: bool,
     pub slot: Slot,
     pub command: Vec<u8>,
 }

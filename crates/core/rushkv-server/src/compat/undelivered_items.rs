@@ -4,13 +4,15 @@
 //! arrives before the commit, the reply is withheld and a second write puts the items back. The same follows `UNCERTAIN`. A
 //! pop starts only after the earlier replies of its connection have been written, so its own is written at the commit.
 //!
-//! A return is repeated until a primary has answered it, also after this server has lost its role or its log, or has restarted.
+//! A return is repeated until a primary has accepted it or its [dead letter](ItemReturn::encode_dead_letter), also after this
+//! server has lost its role or its log, or has restarted. Only an operator can discard it, with `RKV.RETURNS`.
 
 use std::collections::BTreeMap;
 use std::ops::ControlFlow::{self, Break, Continue};
 
 use rushkv_commands::ItemReturn;
 use rushkv_replication::WriteOutcome;
+use rushkv_resp::split_arguments;
 use rushkv_types::driver::{ConnectionId, Host, JobLane, JobOutput};
 use rushkv_types::storage::{Disk, StorageResult};
 use rushkv_types::{Duration, EntryId, FeatureVersion, Instant, PartitionId};
@@ -21,6 +23,7 @@ use crate::executor::execution::Submission;
 use crate::executor::request::{Destination, Operation, Origin, RequestHeader, visit_commands};
 use crate::executor::waiting::Wait;
 use crate::frontend::clients::PEER_CONNECTION_ID;
+use crate::frontend::local::{CommandResult, Invocation, parse_integer_argument};
 
 /// The pause after an attempt that has failed.
 const RETRY_DELAY: Duration = Duration::from_millis(100);
@@ -34,8 +37,22 @@ struct PendingReturn {
     /// The return is needed if this entry of the pop commits.
     entry: EntryId,
     item_return: ItemReturn,
+    /// Whether a later primary may have run release 0.3.0, which records no deletion of the key.
+    precedes_finalization: bool,
+    /// Whether the next attempt is the dead letter.
+    is_dead_letter: bool,
     /// [`Instant::NEVER`] while an attempt is in progress.
     next_attempt_at: Instant,
+}
+
+impl PendingReturn {
+    fn encode_attempt(&self, outcome: WriteOutcome) -> Vec<u8> {
+        match outcome {
+            _ if self.is_dead_letter => self.item_return.encode_dead_letter(Some(self.entry.epoch)),
+            WriteOutcome::Committed => self.item_return.command.clone(),
+            _ => self.item_return.encode_conditional_command(self.entry.epoch),
+        }
+    }
 }
 
 /// The output of the job that saves the returns.
@@ -49,6 +66,8 @@ pub(crate) struct UndeliveredItems {
     /// The ids in the file, once the current job has ended.
     saved_ids: Vec<u64>,
     is_saving: bool,
+    /// Whether the latest job has failed. It is repeated, but delays no exit.
+    has_save_failed: bool,
     /// Since when `returns` and `saved_ids` differ.
     changed_at: Option<Instant>,
     /// When a stopping server leaves the returns to its next start.
@@ -59,9 +78,10 @@ impl UndeliveredItems {
     /// Continues the returns that an earlier process has saved.
     pub(crate) fn open(disk: &dyn Disk) -> StorageResult<Self> {
         let mut items = Self::default();
-        for SavedReturn { id, partition, entry, slot, command } in read_returns(disk)? {
+        for SavedReturn { id, partition, entry, precedes_finalization, slot, command } in read_returns(disk)?
+        {
             items.last_id = id - 1;
-            items.add_return(partition, entry, ItemReturn { slot, command });
+            items.add_return(partition, entry, ItemReturn { slot, command }, precedes_finalization);
             items.saved_ids.push(id);
         }
         Ok(items)
@@ -69,18 +89,35 @@ impl UndeliveredItems {
 
     /// Returns whether there is nothing to send or to save.
     pub(crate) fn is_empty(&self) -> bool {
-        self.returns.is_empty() && self.saved_ids.is_empty()
+        self.returns.is_empty() && self.saved_ids.is_empty() && !self.has_save_failed
+    }
+
+    pub(crate) fn get_return_count(&self) -> usize {
+        self.returns.len()
     }
 
     /// Schedules `item_return` for the pop with `entry`.
-    pub(crate) fn add_return(&mut self, partition: PartitionId, entry: EntryId, item_return: ItemReturn) {
+    pub(crate) fn add_return(
+        &mut self,
+        partition: PartitionId,
+        entry: EntryId,
+        item_return: ItemReturn,
+        precedes_finalization: bool,
+    ) {
         self.last_id += 1;
-        let pending = PendingReturn { partition, entry, item_return, next_attempt_at: Instant::ZERO };
+        let pending = PendingReturn {
+            partition,
+            entry,
+            item_return,
+            precedes_finalization,
+            is_dead_letter: false,
+            next_attempt_at: Instant::ZERO,
+        };
         self.returns.insert(self.last_id, pending);
     }
 
     fn is_saved(&self) -> bool {
-        self.returns.keys().eq(&self.saved_ids)
+        self.returns.keys().eq(&self.saved_ids) && !self.has_save_failed
     }
 
     fn save_returns(&mut self, host: &mut dyn Host, now: Instant) {
@@ -90,11 +127,17 @@ impl UndeliveredItems {
         }
         (self.saved_ids, self.is_saving) = (self.returns.keys().copied().collect(), true);
         let returns: Vec<_> = (self.returns.iter())
-            .map(|(&id, &PendingReturn { partition, entry, ref item_return, .. })| {
+            .map(|(&id, &PendingReturn { partition, entry, precedes_finalization, ref item_return, .. })| {
                 let ItemReturn { slot, command } = item_return.clone();
-                SavedReturn { id, partition, entry, slot, command }
+                SavedReturn { id, partition, entry, precedes_finalization, slot, command }
             })
             .collect();
+        if !returns.is_empty() && !self.has_save_failed {
+            tracing::warn!(
+                return_count = returns.len(),
+                "popped items wait for a primary; RKV.RETURNS LIST shows them"
+            );
+        }
         // The bulk lane could keep a stopping server waiting behind its copies.
         host.submit_job(
             JobLane::Read,
@@ -109,7 +152,10 @@ impl UndeliveredItems {
             Err(output) => return Some(output),
         };
         self.is_saving = false;
-        if let Err(error) = result {
+        let had_failed = std::mem::replace(&mut self.has_save_failed, result.is_err());
+        if let Err(error) = result
+            && !had_failed
+        {
             tracing::warn!(%error, "cannot save the items of pops without a reply; a restart would lose them");
         }
         None
@@ -152,7 +198,7 @@ impl Server {
         Continue(())
     }
 
-    /// Returns whether a return for `partition` can still reach a primary.
+    /// Returns whether a return for `partition` can reach a primary. A server forwards nothing before the finalization.
     pub(crate) fn can_return_items(&self, partition: PartitionId) -> bool {
         self.is_map_primary(partition) || self.replicator.get_feature_version() >= FeatureVersion::V1
     }
@@ -163,7 +209,7 @@ impl Server {
         self.expire_uncommitted_replies(host, Instant::NEVER);
         let items = &mut self.undelivered_items;
         let deadline = *items.exit_deadline.get_or_insert(self.now + self.settings.hold_timeout);
-        let is_saved = items.is_saved() || self.replicator.get_feature_version() < FeatureVersion::V1;
+        let is_saved = items.is_saved() || items.has_save_failed;
         items.returns.is_empty() || self.now >= deadline && is_saved && !items.is_saving
     }
 
@@ -174,21 +220,25 @@ impl Server {
             return;
         }
         for id in self.undelivered_items.returns.keys().rev().copied().collect::<Vec<_>>() {
-            let pending = self.undelivered_items.returns.get_mut(&id);
-            let Some(pending) = pending.filter(|pending| pending.next_attempt_at <= self.now) else {
+            let pending = self.undelivered_items.returns.get(&id);
+            let Some(&PendingReturn { partition, entry, .. }) =
+                pending.filter(|pending| pending.next_attempt_at <= self.now)
+            else {
                 continue;
             };
-            let command = match self.replicator.get_write_outcome(pending.partition, pending.entry) {
-                WriteOutcome::Discarded => {
-                    self.undelivered_items.returns.remove(&id);
-                    continue;
-                }
-                WriteOutcome::Committed => pending.item_return.command.clone(),
-                WriteOutcome::Pending | WriteOutcome::Unknown => {
-                    pending.item_return.encode_conditional_command(pending.entry.epoch)
-                }
-            };
+            let outcome = self.replicator.get_write_outcome(partition, entry);
+            if outcome == WriteOutcome::Discarded {
+                self.undelivered_items.returns.remove(&id);
+                continue;
+            }
+            if !self.can_return_items(partition) {
+                continue;
+            }
+            let pending = self.undelivered_items.returns.get_mut(&id).expect("the return is due");
+            pending.is_dead_letter |= pending.precedes_finalization
+                && self.replicator.get_map().partitions[partition].primary_epoch != entry.epoch;
             pending.next_attempt_at = Instant::NEVER;
+            let command = pending.encode_attempt(outcome);
             let slot = pending.item_return.slot;
             let origin =
                 Origin { destination: Destination::Return(id), ..Origin::new_ordered(PEER_CONNECTION_ID) };
@@ -200,24 +250,51 @@ impl Server {
                 self.send_error(host, origin, error);
             }
         }
-        if self.replicator.get_feature_version() >= FeatureVersion::V1 {
-            self.undelivered_items.save_returns(host, self.now);
-        }
+        self.undelivered_items.save_returns(host, self.now);
     }
 
     /// Handles the `reply` to an attempt of the return `id`.
     pub(crate) fn finish_item_return(&mut self, host: &mut dyn Host, id: u64, reply: &[u8]) {
-        let mut pending = self.undelivered_items.returns.remove(&id).expect("an attempt ends once");
-        let is_transient = TRANSIENT_CODES.iter().any(|code| reply.starts_with(code.as_bytes()));
-        if is_transient && self.can_return_items(pending.partition) {
+        // An operator may have discarded it.
+        let Some(mut pending) = self.undelivered_items.returns.remove(&id) else { return };
+        if let Some(error) = reply.strip_prefix(b"-") {
+            let is_transient = TRANSIENT_CODES.iter().any(|code| reply.starts_with(code.as_bytes()));
+            if !is_transient && !std::mem::replace(&mut pending.is_dead_letter, true) {
+                let error = String::from_utf8_lossy(error.trim_ascii_end());
+                tracing::warn!(slot = pending.item_return.slot, %error, "cannot put back the items of a pop without a reply");
+            }
             pending.next_attempt_at = self.now + RETRY_DELAY;
             self.undelivered_items.returns.insert(id, pending);
-        } else if let Some(error) = reply.strip_prefix(b"-") {
-            let error = String::from_utf8_lossy(error.trim_ascii_end());
-            tracing::warn!(slot = pending.item_return.slot, %error, "cannot put back the items of a pop without a reply");
-            host.count_event("server_item_return_failed");
+        } else if pending.is_dead_letter {
+            let key = pending.item_return.build_dead_letter_key().escape_ascii().to_string();
+            tracing::warn!(key, "stored the items of a pop without a reply in a hash of dead letters");
+            host.count_event("server_dead_letter_stored");
         } else {
             host.count_event("server_items_returned");
         }
     }
+}
+
+/// Runs `RKV.RETURNS (LIST | DISCARD id)`. Each entry of the list is an id, and the arguments of the write that finishes it.
+pub(crate) fn run_returns(server: &mut Server, call: &mut Invocation<'_>) -> CommandResult {
+    let returns = &mut server.undelivered_items.returns;
+    match (&*call.get_subcommand(), call.arguments.len()) {
+        ("list", 2) => {
+            call.writer.write_array_header(returns.len());
+            for (&id, pending) in returns.iter().rev() {
+                let command = pending.encode_attempt(WriteOutcome::Unknown);
+                let arguments = split_arguments(&command);
+                call.writer.write_array_header(2);
+                call.writer.write_unsigned(id);
+                call.writer.write_array_header(arguments.len());
+                arguments.iter().for_each(|argument| call.writer.write_bulk(argument));
+            }
+        }
+        ("discard", 3) => {
+            let id = u64::try_from(parse_integer_argument(call.arguments[2])?).ok();
+            call.writer.write_unsigned(id.and_then(|id| returns.remove(&id)).is_some().into());
+        }
+        _ => return Err(call.create_subcommand_error(&["list", "discard"])),
+    }
+    Ok(())
 }

@@ -13,7 +13,7 @@ use rushkv_commands::{Command, PopSource};
 use rushkv_metrics::history::DelayCause;
 use rushkv_replication::WriteOutcome;
 use rushkv_types::driver::Host;
-use rushkv_types::{Duration, EntryId, Instant, PartitionId, Slot, Version};
+use rushkv_types::{Duration, EntryId, FeatureVersion, Instant, PartitionId, Slot, Version};
 
 use crate::admin::slow_log::RequestSummary;
 use crate::executor::request::{Operation, Origin, Request, RequestHeader};
@@ -337,22 +337,17 @@ impl Server {
         outcome: WriteOutcome,
     ) -> bool {
         let Dependency::OwnEntry(entry) = reply.dependency else { return false };
-        let is_received = match outcome {
-            // This server could not put the items back, and the client may still read.
-            WriteOutcome::Committed
-                if !self.is_map_primary(partition) && !self.can_return_items(partition) =>
-            {
-                true
-            }
-            WriteOutcome::Committed => !self.has_client_left(host, reply.origin.connection),
-            _ => false,
-        };
+        let is_received =
+            outcome == WriteOutcome::Committed && !self.has_client_left(host, reply.origin.connection);
+        let precedes_finalization = self.replicator.get_feature_version() < FeatureVersion::V1;
         let item_return = reply
             .pop_source
             .filter(|_| !is_received)
             .and_then(|source| source.build_return(&reply.bytes, reply.reported_version));
         item_return
-            .map(|item_return| self.undelivered_items.add_return(partition, entry, item_return))
+            .map(|item_return| {
+                self.undelivered_items.add_return(partition, entry, item_return, precedes_finalization)
+            })
             .is_some()
     }
 

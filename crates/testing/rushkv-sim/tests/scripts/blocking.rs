@@ -1,5 +1,6 @@
 //! The order of blocked clients, and their effect on other requests.
 
+use rushkv_manager::admin::AdminRequest;
 use rushkv_sim::driver::{Endpoint, LinkEffect};
 use rushkv_sim::plan::FaultKind;
 use rushkv_types::driver::ConnectionId;
@@ -386,12 +387,6 @@ fn element_returns_once_after_its_primary_is_replaced() {
     }
 }
 
-#[test]
-#[should_panic(expected = "the item is lost")]
-fn known_issue_element_is_lost_with_its_primary_before_the_upgrade_is_finalized() {
-    check_return_after_isolation(Script::start_cluster(1, |plan| plan.has_upgrade = true), 12_000, true);
-}
-
 /// Abandons a pop that the successor of the primary commits. Returns the former primary, which is cut off for `outage_ms`.
 fn abandon_pop_at_isolated_primary(script: &mut Script, outage_ms: u64) -> Endpoint {
     let [primary, first, second] = script.get_members();
@@ -461,4 +456,72 @@ fn stopping_server_returns_an_element_before_its_exit() {
     script.run_for(10_000);
     assert!(script.simulation.cluster.get_server(former_primary).is_none(), "the server is running");
     assert_eq!(read_queue(script), r#"["a","b"]"#);
+}
+
+fn read_dead_letters(script: &mut Script) -> String {
+    let session = script.open_session(script.get_primary());
+    script.execute_in_session(session, "HVALS {q}:rkv-undelivered")
+}
+
+fn list_returns(script: &mut Script, server: Endpoint) -> String {
+    let session = script.open_session(server);
+    script.execute_in_session(session, "RKV.RETURNS LIST")
+}
+
+#[test]
+fn element_of_a_former_primary_is_kept_until_the_upgrade_is_finalized_and_becomes_a_dead_letter() {
+    let script = &mut Script::start_cluster(1, |plan| plan.has_upgrade = true);
+    // Otherwise the former primary regains its role, and needs no finalization.
+    script.execute_admin_request(&AdminRequest::SetBalancePaused { is_paused: true });
+    let former_primary = abandon_pop_at_isolated_primary(script, 12_000);
+    script.run_for(11_000);
+    script.inject_fault(&[former_primary], CRASH, 1_000);
+    script.run_for(5_000);
+    let returns = list_returns(script, former_primary);
+    assert!(returns.ends_with(r#""LPUSH","{q}","a"]]]"#), "{returns}");
+    script.simulation.finish_upgrade().unwrap();
+    script.run_for(1_000);
+    assert_eq!([read_queue(script), read_dead_letters(script)], [r#"["b"]"#, r#"["a"]"#]);
+    assert_eq!(list_returns(script, former_primary), "[]");
+}
+
+#[test]
+fn element_becomes_a_dead_letter_if_its_server_outlasts_the_record_of_its_pop() {
+    for has_later_pop in [false, true] {
+        let script = &mut Script::start_cluster(1, |_| {});
+        let former_primary = abandon_pop_at_isolated_primary(script, 12_000);
+        script.run_for(11_000);
+        script.inject_fault(&[former_primary], CRASH, 800_000);
+        // The sweep needs commits.
+        for _ in 0..79 {
+            script.execute_command("SET {s}:a 1");
+            script.run_for(10_000);
+        }
+        if has_later_pop {
+            let session = block_session(script, "BLPOP {q} 0");
+            assert_popped(script, session, "b");
+        }
+        script.run_for(20_000);
+        assert_eq!(read_dead_letters(script), r#"["a"]"#, "has_later_pop is {has_later_pop}");
+    }
+}
+
+#[test]
+fn return_that_no_primary_accepts_stays_until_the_operator_discards_it() {
+    let script = &mut Script::start_cluster(1, |_| {});
+    let former_primary = abandon_pop_at_isolated_primary(script, 3_000);
+    let session = block_session(script, "LPOP {q}\nSADD {q} member\nSET {q}:rkv-undelivered text");
+    assert_eq!([(); 3].map(|()| script.read_session_text(session)), ["b", "1", "OK"]);
+    script.run_for(20_000);
+    let returns = list_returns(script, former_primary);
+    assert!(
+        returns.starts_with(r#"[[1,["HSET","{q}:rkv-undelivered""#) && returns.ends_with(r#""a"]]]"#),
+        "{returns}"
+    );
+    let session = script.open_session(former_primary);
+    assert_eq!([(); 2].map(|()| script.execute_in_session(session, "RKV.RETURNS DISCARD 1")), ["1", "0"]);
+    script.run_for(1_000);
+    script.inject_fault(&[former_primary], CRASH, 1_000);
+    script.run_for(3_000);
+    assert_eq!(list_returns(script, former_primary), "[]");
 }

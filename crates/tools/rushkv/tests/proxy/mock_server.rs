@@ -43,7 +43,7 @@ fn serve_calls(
             match native::parse_client_frame(&input)? {
                 None => continue,
                 Some((ClientFrame::Ping, _)) => {
-                    native::write_pong(&mut output, 1, rushkv_types::FeatureVersion::V0)
+                    native::write_pong(&mut output, 1, rushkv_types::FeatureVersion::V1)
                 }
                 Some((ClientFrame::Call(call), _)) if native::parse_abandonment(&call).is_some() => {}
                 Some((ClientFrame::Call(call), _)) => {

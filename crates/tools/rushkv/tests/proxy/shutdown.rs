@@ -2,6 +2,7 @@
 
 use std::io::Write;
 use std::net::TcpStream;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Condvar, Mutex};
 
 use anyhow::ensure;
@@ -49,6 +50,30 @@ fn stopping_proxy_delivers_a_popped_item_and_ends_a_wait() {
     IS_RELEASED.1.notify_all();
     assert_eq!([popping.read_reply(), popping.read_reply()], [Some("[jobs a]".into()), None]);
     assert!(proxy.wait_for_exit().success());
+}
+
+#[test]
+fn proxy_outlasts_its_stop_timeout_until_an_unwritten_item_is_stored() {
+    static DEAD_LETTER_COUNT: AtomicUsize = AtomicUsize::new(0);
+    let (mut proxy, calls) = start_mock_cluster(|call| {
+        let commands = String::from_utf8_lossy(call.commands);
+        let is_refused = commands.contains("RKV.RETURN")
+            || (commands.contains("HSET") && DEAD_LETTER_COUNT.fetch_add(1, Ordering::SeqCst) < 3);
+        Some(match call.is_transaction {
+            true => b"*1\r\n*2\r\n$6\r\n{jobs}\r\n$1\r\na\r\n".to_vec(),
+            false if is_refused => b"-WRONGTYPE the key has another type\r\n".to_vec(),
+            false => b":1\r\n".to_vec(),
+        })
+    });
+    let mut client = proxy.connect();
+    // The replies exceed the socket buffers. The last command shows that the pop has its reply.
+    let echoes = format!("ECHO {}\r\n", "x".repeat(50_000)).repeat(600);
+    client.stream.write_all(format!("{echoes}BLPOP {{jobs}} 0\r\nGET last\r\n").as_bytes()).unwrap();
+    while !calls.recv_timeout(TIMEOUT).unwrap().0.ends_with(b"last\r\n") {}
+    begin_stop(&proxy);
+    assert!(!proxy.wait_for_exit().success(), "the client has lacked replies");
+    let dead_letter = b"{jobs}:rkv-undelivered\r\n$3\r\n0:0\r\n$1\r\na\r\n";
+    assert_eq!(calls.try_iter().filter(|call| call.0.ends_with(dead_letter)).count(), 4);
 }
 
 #[test]

@@ -48,6 +48,7 @@ fn find_handler(name: &str) -> Option<Handler> {
         "rkv.partition" => cluster::run_partition_command,
         "script" => crate::frontend::scripts::run_script,
         "slowlog" => information::run_slowlog,
+        "rkv.returns" => crate::compat::undelivered_items::run_returns,
         "rkv.hot" => information::run_hot,
         "rkv.history" => monitoring::run_history,
         _ => return None,
