@@ -139,3 +139,15 @@ and exits once the clients' kernels have all replies and popped items are return
 
 A close would make a library repeat a whole pipeline. So after a write, the rest of its pipeline gets `TIMEDOUT` or a redirect, and the connection stays open while a request is incomplete,
 and for 500 ms after a read of 512 bytes or more. Other requests get no reply, and are not applied.
+
+## Unnamed pipelines with two pauses
+
+For an unknown library, one silence of 250 ms ended a redirected pipeline. That is the rule of redis-rs, and an unnamed redis-py that paused again had the rest executed before its start.
+
+| Option | Outcome (reasoned) |
+|---|---|
+| Close the connection | redis-py repeats the applied writes of other slots |
+| Refuse for the whole 5 s | Every retry of go-redis would fail |
+| **Require the evidence of both libraries: a refused request is repeated behind a silence** | Chosen. A library that repeats its requests is refused once, as before |
+
+A client that sends a different write after each error is now refused for up to 5 s in that slot, instead of once. Its bytes equal those of the paused pipeline.

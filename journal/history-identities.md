@@ -83,3 +83,17 @@ Six of the first 17,000 seeds failed `convergence`, all after a restart of all m
   obstacle, and ignored the request. Any unverified manager now accepts a rebuild. Plan: `rebuild_goes_to_a_follower_with_more_reports_than_its_leader`.
 - **The simulated operator did not act** (4 seeds). A disk from before its server joined has the store's id, but no cluster and no map, so the managers rightly treat it as empty. The simulator counted it as intact.
   Its operator now empties that disk and names it in `--gone`, as the error advises. This widens the swarm's exemption for a lost quorum by that one case.
+
+## Removed servers that return
+
+A removal lowers the quorum at once. Seed 561 of `timeout-swarm` removed three of five servers and activated them again, so a majority lacked a departure that had counted as stable.
+Commit 0758f490 called that an error of the oracle. A reviewer showed that the hazard is real: after a rollback, those three verify the managers, and two of them recover the partition. It is reverted.
+
+| Option | Outcome (reasoned) |
+|---|---|
+| Keep the departures, and wait again after an activation | Misses two departures that both happen during the removal |
+| Refuse the activation until the server has stored the map | A removed server exits at its start, and the documented order is to cancel first |
+| **A cancelled removal leaves the store gone, like a replaced one, and a gone store registers only once it has stored that record** | Chosen. It needs no new state, and covers replaced stores, which had the same window |
+
+Any revision from the removal on suffices: it reveals each rollback to a map in which the store counted. What remains is a removed directory that is first started after the rollback. It and the
+managers then have the same disks as if the server had only been down. The return of a replaced store takes one more heartbeat.

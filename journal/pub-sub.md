@@ -78,3 +78,16 @@ Each row is one run of 3 s, in which no message was missing. Such noisy runs do 
 
 These runs **miss the target**, a p99 under 5 ms at two million deliveries/s. Its nine idle cores are not measured.
 Delivery resumes within 200 ms of a crash in the simulator; with real processes that is not measured.
+
+## Messages lost in a drain
+
+A recorded run lost four `SPUBLISH` messages through the proxy around the cancellation of a drain, although their replies counted five subscribers. The oracle checked only duplicates and order, so no seed could show it.
+Two scripts now require every acknowledged message through six drains or stops. Each found its own cause, and the record does not show which one the run had.
+
+| Cause | Lost in the first subscription with a loss (simulated, seed 1) | Options | Choice |
+|---|---|---|---|
+| The manager appoints the successor before the entry commits. The successor answers the retry from its record, which has the count but no message | 5, with syncs of 8 ms | The former primary could release it later, but may leave the partition before it learns the outcome. Logging messages triples their bytes | The change waits for unreleased messages with the token of open transactions, and requests that may publish pause meanwhile |
+| The first message of the successor overtakes the last ones of its predecessor, which use another link. The hub dropped those to keep the order | 3, with a delay of 30 ms | Delivering them late reorders a publisher. Not reading the successor's link deadlocks when two servers exchange partitions | The hub holds the new epoch until the predecessor's link reports the change |
+
+A hub cannot tell a planned change from a failover, because a stopping server leaves the members too. So it waits in both cases, until that link closes or is silent for 100 ms. After a freeze or a power loss, the first
+messages are that much later. A change that has waited for 100 ms, or whose manager needs over 250 ms, proceeds and can still lose messages.
