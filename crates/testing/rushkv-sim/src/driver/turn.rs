@@ -146,7 +146,8 @@ impl World {
         let process = machine.process.as_mut().expect("a process outlives its turn");
         std::mem::swap(&mut turn.inbox, &mut process.inbox);
         std::mem::swap(&mut turn.sockets, &mut process.sockets);
-        let is_spinning = turn.input_count == 0 && process.busy_until == turn.start_time;
+        let is_spinning =
+            turn.input_count == 0 && process.busy_until == turn.start_time && !turn.has_written_to_client();
         process.spin_count = if is_spinning { process.spin_count + 1 } else { 0 };
         let client_time = turn.client_time + std::mem::take(&mut turn.large_output_time);
         let other_duration =
@@ -272,6 +273,13 @@ impl Turn {
         // turn. The next call continues this turn in the same way.
         self.deadline = if self.was_frozen { Instant::ZERO } else { node.finish_turn(self) };
         self.trace.record_event(self.cursor, self.machine, "deadline", self.deadline.0, &[]);
+    }
+
+    /// Returns whether a client's socket has accepted at least one byte in this turn.
+    fn has_written_to_client(&self) -> bool {
+        self.effects
+            .iter()
+            .any(|(_, effect)| matches!(effect, Effect::WriteClient(_, bytes) if !bytes.is_empty()))
     }
 
     fn charge_cpu(&mut self, byte_count: usize) {

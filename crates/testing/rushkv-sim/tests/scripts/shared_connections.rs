@@ -48,3 +48,22 @@ fn unsent_replies_do_not_repeat_a_long_write() {
         },
     );
 }
+
+#[test]
+fn one_reply_in_each_of_many_consecutive_turns_is_no_busy_loop() {
+    run_adjusted_script(
+        |plan| {
+            plan.tuning.max_requests_per_turn = 1;
+            // The whole pipeline arrives at once, and its turns fit between two frames of other nodes.
+            let hardware = &mut plan.hardware;
+            (hardware.socket_buffer_bytes, hardware.fragmentation_percent, hardware.event_cost_ns) =
+                (1 << 20, 0, 50);
+        },
+        |script| {
+            let session = script.open_session(script.get_primary());
+            let request_count = 30_000;
+            script.send_lines(session, &vec!["PING"; request_count].join("\n"));
+            (0..request_count).for_each(|_| assert_eq!(script.read_session_text(session), "PONG"));
+        },
+    );
+}
