@@ -66,7 +66,7 @@ Only the process that holds the connection knows whether it wrote the reply. The
 
 The client of such a pop has closed its connection or got `UNCERTAIN`, so it cannot tell these cases from a reply that was lost in the network.
 
-## A cost for the swarm
+## The grace period in the swarm
 
-The grace period of 30 s exceeds most runs of the swarm, so its seeds now rarely sweep a hidden record. The planted bug `expired_retry_is_applied` showed that: about 18,000 seeds
-missed it, where 500 had sufficed. It now also hides an expired record, and is caught after 90. To cover the sweep again, make the period a setting that the swarm draws.
+The period of 30 s exceeds most runs of the swarm, which then rarely swept a hidden record: about 18,000 seeds missed the planted bug `expired_retry_is_applied`, where 500 had sufficed.
+Commit a79fa6c6 made that bug independent of the sweep, which left the sweep untested. Now the period is a setting of the store, and the swarm draws 0, 300 ms or the default.

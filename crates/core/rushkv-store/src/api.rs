@@ -42,6 +42,9 @@ pub struct StoreSettings {
     pub sweep_interval: Duration,
     /// The number of headers that one step of the expiry sweep reads. At least 1.
     pub sweep_headers: usize,
+    /// The time for which the sweep keeps expired hidden records after a commit. Within it, a process must reach a partition
+    /// that commits again.
+    pub record_grace_period: Duration,
     /// The number of elements that a request may visit on the event loop. A lookup counts as four, and a mutation
     /// as 16. A request or a commit that needs more runs in a job, and delays only its own partition.
     pub max_inline_work: u64,
@@ -90,6 +93,7 @@ impl Default for StoreSettings {
             page_elements: 64,
             sweep_interval: Duration::from_millis(100),
             sweep_headers: 512,
+            record_grace_period: Duration::from_secs(30),
             max_inline_work: 16_384,
             max_inline_bytes: 2 << 20,
             max_inline_loads: 32,

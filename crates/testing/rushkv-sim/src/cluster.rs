@@ -296,6 +296,9 @@ impl Cluster {
         if tuning.chunk_bytes.is_multiple_of(2) {
             settings.store.fragment_window_bytes = 16 * tuning.page_elements;
         }
+        if let Some(period_ms) = tuning.record_grace_period_ms {
+            settings.store.record_grace_period = Duration::from_millis(period_ms);
+        }
         settings.connection_output_bytes = tuning.connection_output_bytes;
         settings.max_waiting_requests = tuning.max_waiting_requests;
         settings.max_requests_per_turn = tuning.max_requests_per_turn;

@@ -168,6 +168,9 @@ pub struct Tuning {
     /// Makes the manager leader spread the map through relays, as it does by default only in a large cluster.
     #[serde(default)]
     pub has_map_relays: bool,
+    /// Replaces the default grace period of hidden records, which exceeds most runs.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub record_grace_period_ms: Option<u64>,
 }
 
 impl Tuning {

@@ -151,6 +151,8 @@ pub fn draw_plan(seed: u64) -> Plan {
     plan.load.has_streams = seed % 5 == 4 && !plan.has_upgrade;
     plan.has_pubsub = seed % 5 == 2 && !plan.has_upgrade && !plan.has_faults_during_init;
     retention::add_retention(&mut plan);
+    plan.tuning.record_grace_period_ms =
+        choose_value(&mut Random::new(seed ^ 0x06ac_e06a_ce06_ace0), &[Some(0), Some(0), Some(300), None]);
     plan
 }
 
@@ -295,6 +297,7 @@ fn draw_tuning(random: &mut Random) -> Tuning {
         manager_retained_entry_count: choose_value(random, &[1, 4, 1_024]),
         placement_group_size: None,
         has_map_relays: false,
+        record_grace_period_ms: None,
     }
 }
 

@@ -191,7 +191,12 @@ impl Store {
             self.sweep.step_count += 1;
             let cursor = (keyspace, partition.sweep_cursors[keyspace as usize]);
             let time = match keyspace {
-                Keyspace::Hidden => partition.record_horizon.begin_step(state.time, wall_time, now),
+                Keyspace::Hidden => partition.record_horizon.begin_step(
+                    state.time,
+                    wall_time,
+                    now,
+                    self.settings.record_grace_period,
+                ),
                 Keyspace::User => wall_time.max(state.time),
             };
             let ticket = self.begin_wait(id, None, 1);

@@ -92,6 +92,7 @@ impl Simulation {
             whole_load_elements: random.draw_below(12) as usize,
             page_elements: random.draw_between(1, 5) as usize,
             sweep_interval: Duration::from_millis(random.draw_below(400)),
+            record_grace_period: StoreSettings::default().record_grace_period,
             sweep_headers: random.draw_between(1, 20) as usize,
             memory_limit: None,
             max_inline_loads: [0, 32][seed as usize / 2 % 2],

@@ -74,6 +74,7 @@ fn create_plan(seed: u64) -> Plan {
         manager_retained_entry_count: 1_024,
         placement_group_size: None,
         has_map_relays: false,
+        record_grace_period_ms: None,
     };
     let load = Load {
         native_client_count: 2,
