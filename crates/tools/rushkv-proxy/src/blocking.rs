@@ -73,7 +73,8 @@ impl BlockedCommand<'_> {
         let frame = resolved_frame.as_deref().unwrap_or(frame);
         let arguments = split_arguments(frame);
         let condition = resolve_command(&arguments)?.get_blocking_condition().expect("the command can block");
-        let deadline = condition.timeout.and_then(|timeout| Instant::now().checked_add(timeout));
+        let mut attempted_at = Instant::now();
+        let deadline = condition.timeout.and_then(|timeout| attempted_at.checked_add(timeout));
         loop {
             if let Some(reply) = self.attempt_command(slot, command, frame).await? {
                 return Ok(reply);
@@ -82,7 +83,7 @@ impl BlockedCommand<'_> {
             let wait = async {
                 let is_ready = self
                     .client
-                    .wait_for_condition(slot, &condition, deadline)
+                    .wait_for_condition(slot, &condition, attempted_at, deadline)
                     .await
                     .map_err(convert_call_error)?;
                 if is_ready && command.is_write() {
@@ -109,6 +110,7 @@ impl BlockedCommand<'_> {
                 ReplyWriter::new(&mut reply, self.protocol).write_null_array();
                 return Ok(reply);
             }
+            attempted_at = Instant::now();
         }
     }
 

@@ -19,7 +19,9 @@ fn assert_refusal(cluster: &TestCluster, arguments: &[&str], expected_text: &str
 
 #[test]
 fn drain_rebalance_and_removal_keep_the_data() {
-    let mut cluster = TestCluster::start(4);
+    // A stall of the shared disk leaves the managers without a leader, which each single command reports as an error.
+    let mut cluster =
+        TestCluster::start_in_memory(ClusterSettings { server_count: 4, ..ClusterSettings::default() });
     let [address, drained] = ["server-0", "server-3"].map(|name| cluster.get_node(name).address.clone());
     write_keys(&address);
     assert_refusal(&cluster, &["init", "--partitions=7"], "already exists");

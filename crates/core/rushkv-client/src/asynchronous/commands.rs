@@ -161,15 +161,17 @@ impl Client {
         let batch = Transaction::new().add_command(arguments);
         let condition = resolve_command(arguments)?.get_blocking_condition().expect("the command can block");
         let request = batch.build_request(true)?;
-        let deadline = condition.timeout.and_then(|timeout| tokio::time::Instant::now().checked_add(timeout));
+        let mut attempted_at = tokio::time::Instant::now();
+        let deadline = condition.timeout.and_then(|timeout| attempted_at.checked_add(timeout));
         loop {
             let response = self.execute_abandonable_request(request, std::future::pending()).await?;
             let response = batch.decode_response(response, false, true)?;
             if response.reply != Reply::Null
-                || !self.wait_for_condition(request.slot, &condition, deadline).await?
+                || !self.wait_for_condition(request.slot, &condition, attempted_at, deadline).await?
             {
                 return Ok(response);
             }
+            attempted_at = tokio::time::Instant::now();
         }
     }
 

@@ -55,24 +55,32 @@ impl Client {
     ) -> Result<bool, CallError> {
         let condition =
             BlockingCondition { keys: keys.to_vec(), timeout: None, stream_ids: &[], group_member: None };
-        self.wait_for_condition(slot, &condition, deadline).await
+        self.wait_for_condition(slot, &condition, Instant::now(), deadline).await
     }
 
     /// Like [`Self::wait_for_keys`], for any blocking command. `deadline` replaces the timeout of `condition`.
+    ///
+    /// `attempted_at` is the start of the attempt that has found nothing. If `deadline` has passed since then, that attempt may
+    /// have missed an item that arrived in time, so the result is true.
     pub async fn wait_for_condition(
         &self,
         slot: Slot,
         condition: &BlockingCondition<'_>,
+        attempted_at: Instant,
         deadline: Option<Instant>,
     ) -> Result<bool, CallError> {
         let has_timed_out = || deadline.is_some_and(|deadline| Instant::now() >= deadline);
-        while !has_timed_out() {
+        if has_timed_out() {
+            return Ok(deadline > Some(attempted_at));
+        }
+        loop {
             let remaining = deadline.map_or(Duration::MAX, |deadline| deadline - Instant::now());
             let commands = condition.encode_wait(remaining.min(MAX_WAIT_DURATION));
             let request = Request { slot, commands: &commands, ..Request::default() };
             let wait = self.get_waiting_client().submit_request(request);
             if let Ok(result) = timeout(remaining.saturating_add(WAIT_MARGIN), wait).await {
                 match result.map(|response| response.decode_reply()) {
+                    Ok(Some(Reply::Null)) if has_timed_out() => return Ok(false),
                     Ok(Some(Reply::Null)) => continue,
                     Ok(Some(Reply::Bulk(_))) => return Ok(true),
                     _ => sleep(RETRY_DELAY).await,
@@ -81,6 +89,7 @@ impl Client {
             // The wait has shown nothing. In a transaction, the same command tests the keys without blocking.
             let result = self.submit_request(Request { is_transaction: true, ..request }).await;
             match result.map(|response| response.into_command_reply()) {
+                Ok(reply) if reply == b"*-1\r\n" && has_timed_out() => return Ok(false),
                 Ok(reply) if reply == b"*-1\r\n" => {}
                 // The next attempt also reports a refusal that lasts.
                 Ok(_) | Err(CallError::NotApplied(Cause::Refused(_))) => return Ok(true),
@@ -88,6 +97,5 @@ impl Client {
                 Err(_) => {}
             }
         }
-        Ok(false)
     }
 }

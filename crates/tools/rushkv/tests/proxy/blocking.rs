@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::io::{ErrorKind, Write};
 use std::sync::atomic::{AtomicUsize, Ordering};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::ensure;
 
@@ -122,6 +122,20 @@ fn wait_without_a_reply_ends_at_the_timeout_with_a_test_of_the_keys() {
         Some(reply.to_vec())
     });
     proxy.connect().assert_replies(&[("BLPOP jobs 0.5", "[jobs a]")]);
+}
+
+#[test]
+fn attempt_whose_reply_arrives_after_the_timeout_is_repeated() {
+    static POP_COUNT: AtomicUsize = AtomicUsize::new(0);
+    let (proxy, _calls) = start_mock_cluster(|_| {
+        let has_item = POP_COUNT.fetch_add(1, Ordering::Relaxed) == 1;
+        std::thread::sleep(Duration::from_millis(if has_item { 0 } else { 100 }));
+        let reply: &[u8] = if has_item { b"*1\r\n*2\r\n$4\r\njobs\r\n$1\r\na\r\n" } else { b"*1\r\n*-1\r\n" };
+        Some(reply.to_vec())
+    });
+    let mut client = proxy.connect();
+    client.assert_replies(&[("BLPOP jobs 0.05", "[jobs a]")]);
+    client.assert_replies(&[("BLPOP jobs 0.05", "nil")]);
 }
 
 #[test]
@@ -415,15 +429,30 @@ fn full_pipelines_that_wake_together_and_block_again_stay_open() {
     });
 }
 
+/// Returns an `EVAL` in the slot of `jobs` that has lasted for `min_duration`. A fixed amount of work would be too short on a fast
+/// machine, or exceed the call timeout on a busy one.
+fn calibrate_script(client: &mut PlainClient, min_duration: Duration) -> String {
+    let source = "local list = {} for index = 1, 1000 do list[index] = index end \
+                  for index = 1, ARGV[1] + 0 do list[1000] = table.remove(list, 1) end";
+    let iteration_counts = std::iter::successors(Some(5_000), |count| Some(count * 3 / 2));
+    let mut requests = iteration_counts.map(|count| format!("EVAL \"{source}\" 1 {{jobs}}other {count}"));
+    let is_long = |request: &String| {
+        let started_at = Instant::now();
+        client.assert_replies(&[(request, "nil")]);
+        started_at.elapsed() >= min_duration
+    };
+    requests.find(is_long).expect("the iterator is infinite")
+}
+
 #[test]
 fn pop_of_a_connected_client_is_served_between_long_scripts() {
-    let cluster = start_cluster_without_failover(200);
+    let late_write_timeout_ms = 200;
+    let cluster = start_cluster_without_failover(late_write_timeout_ms);
     let proxy = Proxy::start(&cluster, &[]);
     let (mut consumer, item_count) = (proxy.connect(), 4);
     consumer.execute_command(&format!("RPUSH jobs{}", " a".repeat(item_count)));
-    let source = "local list = {} for index = 1, 1000 do list[index] = index end \
-                  for index = 1, 150000 do list[1000] = table.remove(list, 1) end";
-    let request = format!("EVAL \"{source}\" 1 {{jobs}}other");
+    let min_duration = 3 * Duration::from_millis(late_write_timeout_ms.into());
+    let request = calibrate_script(&mut consumer, min_duration);
     let (sender, receiver) = std::sync::mpsc::channel();
     std::thread::scope(|scope| {
         for _ in 0..3 {
@@ -434,5 +463,8 @@ fn pop_of_a_connected_client_is_served_between_long_scripts() {
         let receiver = receiver;
         assert_eq!(receiver.recv_timeout(TIMEOUT).unwrap(), "nil");
         consumer.assert_replies(&vec![("BLPOP jobs 0", "[jobs a]"); item_count]);
+        // Each pop waits for one script. A stall of the proxy can delay its pings, so that a pop is refused and repeated.
+        let script_count = receiver.try_iter().count();
+        assert!(script_count <= 3 * item_count, "{item_count} pops waited for {script_count} scripts");
     });
 }
