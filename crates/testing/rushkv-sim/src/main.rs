@@ -1,9 +1,11 @@
 //! The simulator without RocksDB, which builds quickly. It takes the arguments of `rushkv sim`.
 
+mod allocator;
+
 use clap::Parser;
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: allocator::CachingAllocator = allocator::CachingAllocator;
 
 /// Runs the deterministic fault simulator.
 #[derive(Parser)]

@@ -1,6 +1,7 @@
 //! A sandboxed Lua 5.1 state, which runs any number of scripts. `sandbox.lua` builds their environment.
 
 use std::collections::BTreeMap;
+use std::sync::LazyLock;
 
 use mlua::chunk::ChunkMode;
 use mlua::{Function, Lua, LuaOptions, RegistryKey, StdLib, Table, Value};
@@ -22,6 +23,13 @@ const MEMORY_ERROR: &str = "not enough memory";
 /// The texts in the errors that follow a failed `lua_checkstack`: that of `unpack`, and that of all other callers. They
 /// are the same for a failed allocation as for too many values.
 const STACK_ERRORS: [&str; 2] = ["too many results to unpack", "stack overflow ("];
+
+/// The compiled `sandbox.lua`. Each script that runs in a job has its own interpreter, most of whose cost would be the parsing.
+static SANDBOX_BYTECODE: LazyLock<Vec<u8>> = LazyLock::new(|| {
+    let lua = Lua::new();
+    let sandbox = lua.load(include_str!("sandbox.lua")).set_name("=sandbox").into_function();
+    sandbox.expect("the sandbox is valid Lua").dump(false)
+});
 
 pub(super) struct Interpreter {
     pub(super) lua: Lua,
@@ -54,7 +62,7 @@ impl Interpreter {
         )?;
         native.set("find_line", lua.create_function(|lua, ()| Ok(find_script_line(lua)))?)?;
         let (runner, environment) =
-            lua.load(include_str!("sandbox.lua")).set_name("=sandbox").call(native)?;
+            lua.load(&SANDBOX_BYTECODE[..]).set_name("=sandbox").set_mode(ChunkMode::Binary).call(native)?;
         Ok(Self {
             lua,
             budget,

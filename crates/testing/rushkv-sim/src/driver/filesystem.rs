@@ -113,9 +113,12 @@ impl Filesystem {
 
     /// Makes all directory operations durable.
     pub fn sync_directory(&mut self) {
-        self.pending_operations.clear();
-        self.durable_entries.clone_from(&self.cached_entries);
-        self.files.retain(|inode, _| self.durable_entries.values().any(|linked| linked == inode));
+        for operation in self.pending_operations.drain(..) {
+            operation.apply_to(&mut self.durable_entries);
+        }
+        let mut linked_inodes: Vec<_> = self.durable_entries.values().copied().collect();
+        linked_inodes.sort_unstable();
+        self.files.retain(|inode, _| linked_inodes.binary_search(inode).is_ok());
     }
 
     /// Discards the page cache after writing back a random part of it.
@@ -143,6 +146,7 @@ impl Filesystem {
             file.dirty_ranges.clear();
         }
         self.cached_entries.clone_from(&self.durable_entries);
+        self.pending_operations.clear();
         self.sync_directory();
     }
 
