@@ -139,5 +139,6 @@ Each file records one design decision: the problem, the options with their figur
 - [Independent audit](audit.md)
 - [Faults on real processes](chaos.md)
 - [One harness for real clusters](test-harnesses.md)
+- [The duration of CI](ci-duration.md)
 - [The load generator](load-generator.md)
 - [The workload generator](workload-generator.md)

@@ -23,7 +23,8 @@ Violation = dict[str, Any]
 CRATE_DIRECTORY = Path(__file__).resolve().parent
 WORKSPACE_DIRECTORY = CRATE_DIRECTORY.parents[2]
 COPY_DIRECTORY = WORKSPACE_DIRECTORY / "target" / "planted-bugs"
-SIMULATOR_PATH = COPY_DIRECTORY / "target/release/rushkv-sim"
+# A link to the executable of the selected profile.
+SIMULATOR_PATH = COPY_DIRECTORY / "target/rushkv-sim"
 SOURCE_PATTERNS = ["Cargo.toml", "Cargo.lock", "crates/**/*", "workloads/**/*"]
 # Most bugs are caught within this many seeds, so more than one worker per bug would only run needless seeds.
 SINGLE_WORKER_SEED_COUNT = 32
@@ -78,9 +79,9 @@ def plant_bugs(bugs: dict[str, list[Substitution]]) -> None:
         (COPY_DIRECTORY / path).write_bytes(content)
 
 
-def run_cargo(subcommand: str) -> None:
+def run_cargo(subcommand: str, profile: str) -> None:
     """Runs `subcommand`, which is "build" or "check", for the simulator in COPY_DIRECTORY."""
-    command = ["cargo", subcommand, "--release", "-p", "rushkv-sim", "--target-dir", "target"]
+    command = ["cargo", subcommand, f"--profile={profile}", "-p", "rushkv-sim", "--target-dir", "target"]
     subprocess.run(command, cwd=COPY_DIRECTORY, check=True)
 
 
@@ -131,17 +132,24 @@ def main() -> None:
     parser.add_argument("--seed", type=int, default=1, help="the first seed")
     parser.add_argument("--seeds", type=int, default=20_000, help="the most seeds per bug")
     parser.add_argument("--jobs", type=int, default=os.cpu_count(), help="the number of worker processes")
+    parser.add_argument(
+        "--profile", choices=["release", "simulator"], default="release", help="the cargo profile"
+    )
     parser.add_argument("--apply", action="store_true", help="only verify that all bugs apply")
-    parser.add_argument("--check", action="store_true", help="only verify that all bugs apply and compile")
     parser.add_argument("--build", action="store_true", help="only build the simulator with all bugs")
+    parser.add_argument("--check", action="store_true", help="only verify that all bugs apply and compile")
     arguments = parser.parse_args()
     if unknown_names := set(arguments.names) - set(BUGS):
         parser.error(f"unknown bugs: {', '.join(sorted(unknown_names))}")
     plant_bugs(BUGS)
     if arguments.apply:
         return
-    run_cargo("check" if arguments.check else "build")
-    if arguments.check or arguments.build:
+    run_cargo("check" if arguments.check else "build", arguments.profile)
+    if arguments.check:
+        return
+    SIMULATOR_PATH.unlink(missing_ok=True)
+    SIMULATOR_PATH.symlink_to(f"{arguments.profile}/rushkv-sim")
+    if arguments.build:
         return
     seeds = range(arguments.seed, arguments.seed + arguments.seeds)
     violations = find_violations(arguments.names or list(BUGS), seeds, arguments.jobs)
