@@ -84,6 +84,7 @@ Each file records one design decision: the problem, the options with their figur
 - [The cost of the fixes from 5cd07a2 to 45209df](cost-of-the-last-fixes.md)
 - [The cost of the fixes from 7235ef7 to 5cd07a2](cost-of-the-later-fixes.md)
 - [Running on separate machines](fleet.md)
+- [Where the time goes](where-the-time-goes.md)
 - [Executing a read on arrival](held-reads.md)
 - [The hot path of cached operations](cached-hot-path.md)
 - [The round trip of a write with a TTL](ttl-round-trip.md)

@@ -26,6 +26,7 @@ USE_NAMES = [
     "server_cores",
     "server_kernel_cores",
     "bench_cores",
+    "steal_cores",
     "iowait_cores",
     "idle_cores",
     "turn_duration_seconds",
