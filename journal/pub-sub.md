@@ -89,5 +89,7 @@ Two scripts now require every acknowledged message through six drains or stops. 
 | The manager appoints the successor before the entry commits. The successor answers the retry from its record, which has the count but no message | 5, with syncs of 8 ms | The former primary could release it later, but may leave the partition before it learns the outcome. Logging messages triples their bytes | The change waits for unreleased messages with the token of open transactions, and requests that may publish pause meanwhile |
 | The first message of the successor overtakes the last ones of its predecessor, which use another link. The hub dropped those to keep the order | 3, with a delay of 30 ms | Delivering them late reorders a publisher. Not reading the successor's link deadlocks when two servers exchange partitions | The hub holds the new epoch until the predecessor's link reports the change |
 
+On real processes (4 servers, 32 partitions, one proxy, 15 drains and cancellations, 520,000 to 680,000 messages, alternating runs on a busy machine), the former build lost 18 and 14 messages, and the new one 0 and 0 (measured).
+
 A hub cannot tell a planned change from a failover, because a stopping server leaves the members too. So it waits in both cases, until that link closes or is silent for 100 ms. After a freeze or a power loss, the first
 messages are that much later. A change that has waited for 100 ms, or whose manager needs over 250 ms, proceeds and can still lose messages.

@@ -52,17 +52,29 @@ That check compared the epoch of the pop's entry with the epoch of its configura
 No script changed a backup first. A recorded run on real processes lost two items in a stop of all nodes. The record now has the primary's epoch. A return whose record or epoch is gone fails and is logged,
 even if its pop never committed. It still gets 0 if a later pop has recreated a swept record, which looks like a deletion.
 
+## Dead letters
+
+We had argued that no store can prevent three further losses: a server that stays away for ten minutes, a proxy that exits during an outage, and a change of primary before the finalization. A tester refuted that.
+Each argument showed only that the item cannot safely return *to its queue*. A live process still had it, and dropped it. A swept record that a later pop had recreated even looked like a deletion, so that loss was silent.
+
+The rule is now that a process keeps an item until a primary has accepted its return or its dead letter.
+
+| Where an item goes if it cannot return | Outcome (reasoned) |
+|---|---|
+| It stays in the server's file | The proxy has no disk, and the file has one copy |
+| A hidden record, written by `RKV.RETURN` | Needs commands to list and delete it, and a primary of 0.3.0 refuses it |
+| **`HSET` on a user key with the prefix and the slot of the queue** | Chosen. Any release accepts it from the same user, it may be repeated, and it is replicated, backed up and found by `SCAN` |
+
+A dead letter can duplicate an item, if its pop never committed or an earlier attempt succeeded without a reply. It therefore goes to an operator and not to a consumer.
+The special cases that passed a reply to a client that had left, before the finalization, are deleted. Where no primary is reachable, as after a switchover, the server keeps its file, and `RKV.RETURNS` exports it.
+
 ## What remains, and why no store can prevent it
 
 Only the process that holds the connection knows whether it wrote the reply. The cluster has the same state in both cases, so it can neither return the item by itself nor keep it without delivering others twice.
 
-- **That process dies before it has told a disk or a primary.** The proxy has no disk, so this includes its exit after 30 s of SIGTERM while the partition does not commit. It then reports an error.
-  Waiting longer only moves the moment at which its supervisor kills it.
-- **It stays down or cut off for ten minutes while the partition serves.** The partition cannot tell it from a process that never returns. To accept any later return, it would have to remember every deletion of every key that
-  ever had a blocking pop, without bound. Every finite retention leaves the same fault.
-- **A primary of 0.3.0 may take over, that is, the upgrade is not finalized.** That release refuses a return and records no deletion, so a push after its term could recreate a deleted key. No stored state shows whether
-  such a term has occurred. The only refusal is that of all blocking pops until the operator finalizes, and servers of 0.3.0 would still execute them and lose the same items.
-  This argument is the weakest: where only upgraded servers have led the partition, a new message could prove that, but no new message may be sent before the finalization.
+- **That process is killed before it has told a disk or a primary.**
+- **A proxy is cut off for ten minutes between a pop and its reply.** Then no live process has the item once its stored reply is swept. The partition cannot tell that proxy from one that delivered the item and exited,
+  so it would have to keep the last replies of every client that ever ran. Every finite retention leaves the same fault.
 
 The client of such a pop has closed its connection or got `UNCERTAIN`, so it cannot tell these cases from a reply that was lost in the network.
 

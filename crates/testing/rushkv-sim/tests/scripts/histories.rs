@@ -2,7 +2,7 @@
 
 use rushkv_manager::admin::{AdminReply, AdminRequest, RebuildOptions};
 use rushkv_sim::driver::{Device, Endpoint, SECOND};
-use rushkv_sim::plan::{Plan, Rollback};
+use rushkv_sim::plan::{FaultKind, Plan, Rollback};
 use rushkv_types::Epoch;
 use rushkv_types::storage::{WriteBatch, get_replica_prefix};
 use rushkv_types::superseded::SupersessionReason;
@@ -146,6 +146,9 @@ fn removed_servers_count_again_only_once_they_have_stored_the_map() {
         let reply = script.execute_admin_request(&AdminRequest::Activate { server });
         assert!(matches!(reply, AdminReply::Done { .. }), "{reply:?}");
     }
+    // A registration is then faster than the sync of the map.
+    script.wait_until(|script| script.simulation.cluster.get_replicator(first).is_some());
+    script.inject_fault(&removed_servers, FaultKind::SlowDiskMs(300), 3_000);
     script.wait_until(|script| script.simulation.cluster.map.iter_current_stores().count() == 5);
     // The returned servers are a majority, and include two members of the configuration in `images`.
     script.inject_fault(&removed_servers, POWER_LOSS, 50);
