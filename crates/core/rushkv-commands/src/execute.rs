@@ -531,9 +531,9 @@ impl<'a> Execution<'a> {
         match self.overlay.get_header(key)? {
             Some(header) if header.is_expired(self.environment.now) => {
                 self.mutations.push_key_deletion(key, &header);
-                self.record_events(
-                    self.options.audience.receives_events.then(|| Event::create_expiry(key.name)),
-                );
+                if self.options.audience.receives_events {
+                    self.record_events(Event::iter_expiry_events(key.name, &header));
+                }
             }
             Some(header) => {
                 let mutation_offset =

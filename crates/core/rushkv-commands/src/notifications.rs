@@ -12,7 +12,7 @@ use crate::command::Command;
 use crate::mutation::{Change, Mutation};
 use crate::publications::Publication;
 use crate::stream::layout::StreamElement;
-use crate::view::{Keyspace, View};
+use crate::view::{Header, Keyspace, View};
 
 /// The channel of the events of one key is this and the key.
 pub const KEYSPACE_PREFIX: &[u8] = b"__keyspace@0__:";
@@ -84,12 +84,16 @@ pub struct Event {
 }
 
 impl Event {
-    /// Returns the event of a key that is deleted because of its deadline.
-    pub fn create_expiry(key: &[u8]) -> Publication {
-        Publication::Event(Self { event_type: EXPIRY, key: key.into() })
+    /// Yields the events of a key with `header` that is deleted because of its deadline, or that of its last field.
+    pub fn iter_expiry_events<'a>(
+        key: &'a [u8],
+        header: &Header<'_>,
+    ) -> impl Iterator<Item = Publication> + use<'a> {
+        let has_key_expired = header.get_deadline() == header.expires_at;
+        create_events(key, if has_key_expired { &[EXPIRY] } else { &[FIELD_EXPIRY, DELETION] })
     }
 
-    /// The same for the fields of a hash that keeps others.
+    /// Returns the event of the expired fields of a hash that keeps others.
     pub fn create_field_expiry(key: &[u8]) -> Publication {
         Publication::Event(Self { event_type: FIELD_EXPIRY, key: key.into() })
     }

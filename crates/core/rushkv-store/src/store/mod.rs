@@ -332,7 +332,9 @@ impl Store {
             if header.is_expired(if key.keyspace == Keyspace::Hidden { horizon } else { now }) {
                 self.mutations.push_key_deletion(key, &header);
                 self.statistics.swept_key_count += 1;
-                self.publications.extend(is_notified.then(|| Event::create_expiry(key.name)));
+                if is_notified {
+                    self.publications.extend(Event::iter_expiry_events(key.name, &header));
+                }
             } else if let Some(purge) = &expired_key.purge
                 && header.version == expired_key.version
                 && purge.get_time() <= now
