@@ -10,7 +10,7 @@ use elsa::FrozenBTreeMap;
 use rushkv_commands::{ElementVisitor, Header, Key, Miss};
 
 use crate::chunk::Point;
-use crate::elements::{Elements, KeyRange, ScanEnd};
+use crate::elements::{KeyRange, ScanEnd};
 use crate::load::{Load, Loaded, Page, PageRequest};
 use crate::object::{Object, OwnedHeader};
 
@@ -54,8 +54,42 @@ impl<'a> DirectLoads<'a> {
         page.map_or(Point::Unknown, |page| page.chunk.get_point(element))
     }
 
+    /// Scans the committed elements of `key`. `object` is what the cache knows about it.
+    pub fn scan_elements<'b>(
+        &'b self,
+        key: Key<'_>,
+        object: Option<&'b Object>,
+        range: KeyRange<'_>,
+        visit: ElementVisitor<'_, 'b>,
+    ) -> ScanEnd {
+        let is_reverse = range.is_reverse;
+        let scan_cache = |range: KeyRange<'_>, visit: ElementVisitor<'_, 'b>| match object {
+            Some(object) => object.scan_elements(range, visit),
+            None => range.scan_uniformly(false),
+        };
+        let (mut scan_end, mut limit) = (scan_cache(range, visit), FIRST_PAGE_ELEMENTS);
+        while let ScanEnd::Unknown { start, end } = &scan_end {
+            let request =
+                PageRequest { start: start.clone(), end: end.clone(), is_reverse, limit, required_count: 1 };
+            let Some(page) = self.load_page(key, request) else { break };
+            let page_end = [end, &page.end].into_iter().flatten().min().map(Vec::as_slice);
+            let page_range = KeyRange { start: start.max(&page.start), end: page_end, is_reverse };
+            let Some(elements) = interleave_elements(object, page, page_range) else { break };
+            if !elements.into_iter().all(|(element, value)| visit(element, value)) {
+                return ScanEnd::Stopped;
+            }
+            let remaining_range = match page_end {
+                _ if is_reverse => KeyRange { start, end: Some(page_range.start), is_reverse },
+                Some(page_end) => KeyRange { start: page_end, end: end.as_deref(), is_reverse },
+                None => return ScanEnd::Exhausted,
+            };
+            (scan_end, limit) = (scan_cache(remaining_range, visit), limit.saturating_mul(2));
+        }
+        scan_end
+    }
+
     /// Returns the page of `request`, or all elements if they were loaded with the header.
-    pub fn load_page(&self, key: Key<'_>, request: PageRequest) -> Option<&Page> {
+    fn load_page(&self, key: Key<'_>, request: PageRequest) -> Option<&Page> {
         let header_page = self.results.get(&Load::new(key, None)).and_then(Loaded::get_page);
         header_page
             .filter(|page| page.is_whole())
@@ -75,51 +109,6 @@ impl<'a> DirectLoads<'a> {
     }
 }
 
-/// Scans the committed elements of `range`. Where `object` does not know them, it continues in the page from `load_page`, which must
-/// contain the first position of its request.
-pub(crate) fn scan_with_pages<'b>(
-    object: Option<&'b Object>,
-    range: KeyRange<'_>,
-    visit: ElementVisitor<'_, 'b>,
-    load_page: impl Fn(PageRequest) -> Option<&'b Page>,
-) -> ScanEnd {
-    let is_reverse = range.is_reverse;
-    let scan_cache = |range: KeyRange<'_>, visit: ElementVisitor<'_, 'b>| match object {
-        Some(object) => object.scan_elements(range, visit),
-        None => range.scan_uniformly(false),
-    };
-    let (mut scan_end, mut limit) = (scan_cache(range, visit), FIRST_PAGE_ELEMENTS);
-    while let ScanEnd::Unknown { start, end } = &scan_end {
-        let request =
-            PageRequest { start: start.clone(), end: end.clone(), is_reverse, limit, required_count: 1 };
-        let Some(page) = load_page(request) else { break };
-        let page_end = [end, &page.end].into_iter().flatten().min().map(Vec::as_slice);
-        let page_range = KeyRange { start: start.max(&page.start), end: page_end, is_reverse };
-        let Some(elements) = interleave_elements(object, page, page_range) else { break };
-        if !elements.into_iter().all(|(element, value)| visit(element, value)) {
-            return ScanEnd::Stopped;
-        }
-        let remaining_range = match page_end {
-            _ if is_reverse => KeyRange { start, end: Some(page_range.start), is_reverse },
-            Some(page_end) => KeyRange { start: page_end, end: end.as_deref(), is_reverse },
-            None => return ScanEnd::Exhausted,
-        };
-        (scan_end, limit) = (scan_cache(remaining_range, visit), limit.saturating_mul(2));
-    }
-    scan_end
-}
-
-/// Returns whether `range` lies in one unknown gap of `elements`.
-fn is_range_unknown(elements: &Elements, range: KeyRange<'_>) -> bool {
-    let mut chunks = elements.iter_chunks(range);
-    let (Some(chunk), None) = (chunks.next(), chunks.next()) else { return false };
-    let index = chunk.search_key(range.start).unwrap_or_else(|index| index - 1);
-    let entry = chunk.get_entry(index);
-    !entry.is_gap_known
-        && (entry.key != range.start || entry.point == Point::Unknown)
-        && (index + 1 == chunk.get_entry_count() || !range.contains_key(chunk.get_entry(index + 1).key))
-}
-
 /// Returns the elements of `range` in its direction: those of `object`, and those of `page` that it does not know.
 fn interleave_elements<'a>(
     object: Option<&'a Object>,
@@ -127,10 +116,8 @@ fn interleave_elements<'a>(
     range: KeyRange<'_>,
 ) -> Option<Vec<(&'a [u8], &'a [u8])>> {
     let cached_elements = object.and_then(|object| object.elements.as_deref());
-    // The caller has reached an unknown key, so an object without cached elements knows none.
-    let cached_elements = cached_elements.filter(|elements| !is_range_unknown(elements, range));
     let chunks = cached_elements.into_iter().flat_map(|elements| elements.iter_chunks(range));
-    let mut elements = Vec::with_capacity(page.chunk.get_entry_count());
+    let mut elements = Vec::new();
     for chunk in chunks {
         elements.extend(chunk.iter_elements().filter(|(element, _)| range.contains_key(element)));
         if elements.len() > MAX_INTERLEAVED_ELEMENTS {
@@ -139,11 +126,9 @@ fn interleave_elements<'a>(
     }
     elements.extend(page.chunk.iter_elements().filter(|(element, _)| {
         range.contains_key(element)
-            && cached_elements.is_none_or(|elements| elements.get_point(element) == Point::Unknown)
+            && object.is_none_or(|object| object.get_element(element) == Point::Unknown)
     }));
-    if cached_elements.is_some() {
-        elements.sort();
-    }
+    elements.sort();
     if range.is_reverse {
         elements.reverse();
     }

@@ -71,13 +71,6 @@ impl Page {
     pub fn is_whole(&self) -> bool {
         self.start.is_empty() && self.end.is_none()
     }
-
-    /// Returns whether `request` is a forward one that starts in this page.
-    pub fn contains_start(&self, request: &PageRequest) -> bool {
-        !request.is_reverse
-            && self.start <= request.start
-            && self.end.as_ref().is_none_or(|end| request.start < *end)
-    }
 }
 
 /// The result of a [`Load`].
@@ -104,11 +97,6 @@ impl Load {
             Some(page) => page.limit = page.required_count,
             None => {}
         }
-    }
-
-    /// Returns whether this is a forward page without read-ahead.
-    pub fn is_exact_page(&self) -> bool {
-        self.page.as_ref().is_some_and(|page| !page.is_reverse && page.required_count == page.limit)
     }
 
     pub fn get_key(&self) -> Key<'_> {

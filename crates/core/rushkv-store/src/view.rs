@@ -13,10 +13,10 @@ use crate::StoreSettings;
 use crate::cache::Cache;
 use crate::chunk::Point;
 use crate::count_loads::CountLoads;
-use crate::direct_loads::{DirectLoads, scan_with_pages};
+use crate::direct_loads::DirectLoads;
 use crate::elements::{KeyRange, ScanEnd, build_successor};
 use crate::job_memory::Reservation;
-use crate::load::{Load, Page, PageRequest, is_loaded_whole};
+use crate::load::{Load, PageRequest, is_loaded_whole};
 use crate::object::Object;
 use crate::partition::WORK_UNITS_PER_MUTATION;
 
@@ -104,8 +104,6 @@ pub(crate) struct CacheView<'a> {
     pub reservation: Option<&'a Arc<Reservation>>,
     /// Answers the reads that would miss.
     pub direct_loads: Option<&'a DirectLoads<'a>>,
-    /// A page that the request has loaded and that the cache lacks, with its key. Forward scans use it.
-    pub uncached_page: Option<(Key<'a>, &'a Page)>,
     /// Present in a job.
     pub count_loads: Option<&'a CountLoads<'a>>,
     /// The last lookup. A command on a collection reads the header and then the elements of the same key.
@@ -130,7 +128,6 @@ impl<'a> CacheView<'a> {
             load_error: None,
             reservation: None,
             direct_loads: None,
-            uncached_page: None,
             count_loads: None,
             last_object,
             dependency,
@@ -185,14 +182,14 @@ impl<'a> CacheView<'a> {
     #[cold]
     fn scan_with_loads<'b>(
         &'b self,
-        load_page: impl Fn(PageRequest) -> Option<&'b Page>,
+        direct_loads: &'b DirectLoads<'_>,
         key: Key<'_>,
         object: Option<&'b Object>,
         range: KeyRange<'_>,
         visit: ElementVisitor<'_, 'b>,
     ) -> ScanEnd {
         let scan_committed = |range: KeyRange<'_>, visit: ElementVisitor<'_, 'b>| {
-            scan_with_pages(object, range, visit, &load_page)
+            direct_loads.scan_elements(key, object, range, visit)
         };
         match object.map(|object| object.overlay.as_ref()) {
             None if self.cache.is_complete(key.keyspace) => ScanEnd::Exhausted,
@@ -282,12 +279,7 @@ impl View for CacheView<'_> {
         };
         let end = match self.find_object(key) {
             object if let Some(direct_loads) = self.direct_loads => {
-                let load_page = |request| direct_loads.load_page(key, request);
-                self.scan_with_loads(load_page, key, object, range, &mut count_visit)
-            }
-            object if let Some((_, page)) = self.uncached_page.filter(|(page_key, _)| *page_key == key) => {
-                let find_page = |request| page.contains_start(&request).then_some(page);
-                self.scan_with_loads(find_page, key, object, range, &mut count_visit)
+                self.scan_with_loads(direct_loads, key, object, range, &mut count_visit)
             }
             Some(object) if self.sees_pending => object.scan_pending_elements(range, count_visit),
             Some(object) => object.scan_elements(range, count_visit),
@@ -339,8 +331,7 @@ impl View for CacheView<'_> {
                 (KeyRange { start: &start, end: Some(scan.end), is_reverse: false }, count);
             let (scan_end, next_start) = count_loads.run_scan(|loads| {
                 let mut last_element = None;
-                let load_page = |request| loads.load_page(key, request);
-                let scan_end = self.scan_with_loads(load_page, key, object, range, &mut |element, _| {
+                let scan_end = self.scan_with_loads(loads, key, object, range, &mut |element, _| {
                     (count, last_element) = (count + 1, Some(element));
                     count < scan.limit
                 });

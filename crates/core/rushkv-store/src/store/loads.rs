@@ -2,9 +2,6 @@
 //!
 //! Most misses need one load from the page cache. That is *immediate*: it ends within the attempt of its request, which needs
 //! no ticket, no further turn and no further confirmation. Nothing is evicted before the request has used it.
-//!
-//! Merging and evicting a page costs more than its immediate load. So a read usually uses such a page without caching it, and a
-//! page that is read often enters the cache after a few loads.
 
 use std::collections::VecDeque;
 
@@ -138,14 +135,14 @@ impl ScanJob for LoadJob {
 }
 
 impl Store {
-    /// Returns the result of an immediate load, or else the ticket under which the request waits for `loads`.
+    /// Returns the ticket under which the request waits for `loads`, or `None` if they are already in the cache.
     pub(super) fn start_loads(
         &mut self,
         host: Option<&mut (dyn Host + '_)>,
         call: Call,
         loads: Vec<Load>,
         seed: u64,
-    ) -> Result<(Load, Loaded), Ticket> {
+    ) -> Option<Ticket> {
         let partition = get_partition(&self.partitions, call.partition);
         // A request that has waited keeps its loads pinned, so it makes progress however small the cache is.
         if let (Some(host), [load], None) = (host, &loads[..], call.ticket)
@@ -164,12 +161,15 @@ impl Store {
             let (job, progress) = self.create_load_job([queued].into_iter(), false);
             match host.run_scan_job(job, true).map(JobOutput::downcast::<StorageResult<Completion>>) {
                 Some(output) => {
-                    if let Ok(Ok(Completion::Loaded(mut job))) = output.map(|output| *output)
-                        && let Some((queued, LoadState::Loaded(loaded))) = job.loads.pop()
+                    if let Ok(Ok(Completion::Loaded(job))) = output.map(|output| *output)
+                        && let [(_, LoadState::Loaded(loaded))] = &job.loads[..]
                     {
                         self.statistics.miss_count += 1;
                         self.statistics.inline_load_count += 1;
-                        return Ok((queued.load, loaded));
+                        self.update_partition(call.partition, |partition, workspace| {
+                            loaded.merge_into(&mut partition.cache, load.get_key(), 0, workspace)
+                        });
+                        return None;
                     }
                 }
                 None => {
@@ -180,14 +180,7 @@ impl Store {
                 }
             }
         }
-        Err(self.wait_for_loads(call, loads, seed))
-    }
-
-    /// Adds the result of an immediate load to the cache.
-    pub(super) fn merge_immediate_load(&mut self, id: PartitionId, (load, loaded): (Load, Loaded)) {
-        self.update_partition(id, |partition, workspace| {
-            loaded.merge_into(&mut partition.cache, load.get_key(), 0, workspace)
-        });
+        Some(self.wait_for_loads(call, loads, seed))
     }
 
     pub(super) fn wait_for_loads(&mut self, call: Call, loads: Vec<Load>, seed: u64) -> Ticket {

@@ -31,7 +31,6 @@ pub use self::prefetch::PREFETCH_KEYS;
 pub use self::standby::{CONTROL_KEY, MalformedPayload};
 use crate::cache::Cache;
 use crate::job_memory::JobMemory;
-use crate::load::{Load, Loaded};
 use crate::object::Workspace;
 use crate::partition::{Partition, PreparedWrite, Promotion, Waiter, is_large_write};
 use crate::payload::{Mode, PartitionState};
@@ -44,8 +43,6 @@ const MAX_BUFFER_BYTES: usize = 1 << 20;
 const MAX_JOB_COUNT: usize = 16;
 /// A request that still misses after this many loads without a wait lets other requests run.
 const MAX_IMMEDIATE_LOADS: u32 = 3;
-/// One in this many immediate loads of a page without read-ahead enters the cache. See `journal/streams.md`.
-const PAGE_ADMISSION_INTERVAL: u64 = 16;
 /// A transaction with more commands runs in a job, without an attempt on the event loop.
 const MAX_INLINE_COMMANDS: usize = 4_096;
 
@@ -168,7 +165,6 @@ impl Store {
     ) -> Outcome<'_> {
         let (reply_length, new_seed, mut load_count) = (reply.len(), self.random.draw_u64(), 0);
         let mut sees_pending = call.sees_pending || request.is_write();
-        let mut uncached_page: Option<(Load, Loaded)> = None;
         loop {
             if let Some(outcome) = self.check_partition(call, sees_pending) {
                 return outcome;
@@ -201,9 +197,7 @@ impl Store {
             let environment = call.create_environment(now, partition, seed);
             let wait_count = waiter.map_or(load_count, |waiter| waiter.attempt_count);
             let limits = ViewLimits::for_event_loop(wait_count, &self.settings);
-            let mut view = CacheView::new(&partition.cache, sees_pending, limits);
-            view.uncached_page =
-                uncached_page.as_ref().and_then(|(load, loaded)| Some((load.get_key(), loaded.get_page()?)));
+            let view = CacheView::new(&partition.cache, sees_pending, limits);
             let result =
                 rushkv_commands::execute_request(&view, request, &environment, reply, &mut self.mutations);
             if result.is_err() && (view.is_exhausted() || self.has_loaded_too_much(call)) {
@@ -212,23 +206,11 @@ impl Store {
             let dependency = view.dependency.get();
             let Ok(outcome) = result else {
                 let loads = view.take_loads();
-                if let Some(page) = uncached_page.take() {
-                    self.merge_immediate_load(call.partition, page);
-                }
                 let host = host.as_deref_mut().filter(|_| load_count < MAX_IMMEDIATE_LOADS);
                 match self.start_loads(host, call, loads, seed) {
-                    Err(ticket) => return Outcome::Waiting(ticket),
-                    Ok((load, loaded))
-                        if load_count == 0
-                            && load.is_exact_page()
-                            && !request.is_write()
-                            && !seed.is_multiple_of(PAGE_ADMISSION_INTERVAL) =>
-                    {
-                        uncached_page = Some((load, loaded))
-                    }
-                    Ok(result) => self.merge_immediate_load(call.partition, result),
+                    Some(ticket) => return Outcome::Waiting(ticket),
+                    None => load_count += 1,
                 }
-                load_count += 1;
                 continue;
             };
             if self.mutations.as_bytes().len() > self.settings.max_inline_bytes {

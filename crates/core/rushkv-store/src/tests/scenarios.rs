@@ -560,36 +560,6 @@ fn a_load_from_the_page_cache_needs_no_wait() {
 }
 
 #[test]
-fn a_page_enters_the_cache_only_if_it_is_read_repeatedly() {
-    let mut harness = Harness::new(StoreSettings::default(), 1);
-    (1..=4000).for_each(|index| _ = harness.run_command(&format!("XADD log 1-{index} text {index}")));
-    restart_cold(&mut harness);
-    harness.run_command("XLEN log");
-    harness.host.cached_engine = Some((Box::new(harness.engine.clone()), u64::MAX));
-    // Returns the number of loads for the pages that start at `first_indexes`.
-    let mut count_loads = |first_indexes: Vec<usize>| {
-        let former_count = harness.store.get_statistics().miss_count;
-        for first_index in first_indexes {
-            let (call, mut reply, Harness { store, host, .. }) =
-                (harness.build_call(None), Vec::new(), &mut harness);
-            with_request(&format!("XRANGE log 1-{first_index} + COUNT 20"), |request| {
-                assert_eq!(store.execute_with_loads(host, call, request, &mut reply), Outcome::Read)
-            });
-            let reply = String::from_utf8(reply).unwrap();
-            let indexes = reply.lines().filter_map(|line| line.strip_prefix("1-")?.parse::<usize>().ok());
-            assert!(indexes.eq(first_index..first_index + 20), "{reply}");
-            harness.run_turn();
-        }
-        harness.store.get_statistics().miss_count - former_count
-    };
-    let first_indexes: Vec<_> = (1..4000).step_by(40).collect();
-    assert_eq!(count_loads(first_indexes.clone()), 100);
-    assert!(count_loads(first_indexes) > 75);
-    count_loads(vec![21; 200]);
-    assert_eq!(count_loads(vec![21]), 0);
-}
-
-#[test]
 fn a_busy_event_loop_leaves_its_loads_to_threads() {
     let mut harness = Harness::new(StoreSettings { max_inline_loads: 4, ..StoreSettings::default() }, 1);
     harness.run_command("SET key 1");
