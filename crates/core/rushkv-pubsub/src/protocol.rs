@@ -3,6 +3,8 @@
 //! The hub sends `RKV.LINK request`, and has at most one outstanding. The server sends each [`LinkUpdate`] as a bulk string, at any
 //! time. An error reply ends the link.
 
+use std::collections::BTreeSet;
+
 use rushkv_commands::notifications::EventFlags;
 use rushkv_commands::publications::{ChannelKind, check_channel_size};
 use rushkv_resp::{Protocol, ReplyWriter, encode_request};
@@ -79,6 +81,8 @@ pub enum LinkUpdate<'a> {
         /// The answers to the request's queries.
         answers: Vec<(u64, Answer)>,
     },
+    /// The server leads these partitions as a standby, so they release no messages. The hub closes their subscribers.
+    InactivePartitions(BTreeSet<PartitionId>),
 }
 
 impl LinkUpdate<'_> {

@@ -263,6 +263,34 @@ fn proxy_closes_its_subscribers_after_a_switchover_and_serves_new_ones_from_the_
 }
 
 #[test]
+fn servers_of_the_standby_close_their_subscribers() {
+    let [first, second] = start_pair();
+    attach_standby(&first, &second, "");
+    let _agent = Process(create_command(&first, &second, "replicate").spawn().unwrap());
+    wait_for_standby(&first, &second);
+    let send_command = |cluster: &Cluster, command: &str| {
+        let mut subscriber = PlainClient::connect(&cluster.list_addresses()[0]);
+        subscriber.stream.set_read_timeout(Some(TIMEOUT)).unwrap();
+        subscriber.stream.write_all(format!("{command} news\r\n").as_bytes()).unwrap();
+        subscriber
+    };
+    let commands = ["subscribe", "psubscribe", "ssubscribe"];
+    let subscribe_all = |cluster| {
+        commands.map(|command| {
+            let mut subscriber = send_command(cluster, command);
+            assert_eq!(subscriber.read_reply().unwrap(), format!("[{command} news 1]"));
+            subscriber
+        })
+    };
+    let former_subscribers = subscribe_all(&first);
+    run_command(&first, &second, "switch").unwrap();
+    for mut subscriber in former_subscribers.into_iter().chain([send_command(&first, "subscribe")]) {
+        std::io::Read::read_to_end(&mut subscriber.stream, &mut Vec::new()).unwrap();
+    }
+    subscribe_all(&second);
+}
+
+#[test]
 fn promotion_reports_the_lost_writes_and_the_former_side_is_seeded_again() {
     let [mut first, second] = start_pair();
     let runtime = tokio::runtime::Runtime::new().unwrap();

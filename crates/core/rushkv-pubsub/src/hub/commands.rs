@@ -9,7 +9,7 @@ use std::sync::Arc;
 use rushkv_commands::publications::CHANNEL_PERMISSION_ERROR;
 use rushkv_resp::{Protocol, ReplyWriter};
 use rushkv_types::driver::ConnectionId;
-use rushkv_types::{Duration, Instant};
+use rushkv_types::{Duration, Instant, PartitionId, get_partition};
 
 use super::outboxes::Item;
 use super::{Hub, SubscriberId, SubscriberStatus};
@@ -170,12 +170,24 @@ impl Hub {
 
     /// Evicts the subscribers of the topics that `key_prefixes` exclude, which the servers no longer register.
     pub(super) fn replace_permissions(&mut self, key_prefixes: Vec<String>) {
+        self.evict_subscribers(|topic| !topic.kind.is_permitted(&key_prefixes, &topic.name));
+        self.key_prefixes = Some(key_prefixes);
+    }
+
+    /// Evicts the subscribers of the topics whose messages any of `partitions` may release.
+    pub(super) fn evict_partition_subscribers(&mut self, partitions: &BTreeSet<PartitionId>) {
+        let partition_count = self.links.placement.get_partition_count().max(1);
+        self.evict_subscribers(|topic| {
+            topic.compute_slot().is_none_or(|slot| partitions.contains(&get_partition(slot, partition_count)))
+        });
+    }
+
+    fn evict_subscribers(&mut self, is_selected: impl Fn(&Topic) -> bool) {
         for (index, subscriber) in self.subscribers.iter().enumerate() {
-            if subscriber.iter_topics().any(|topic| !topic.kind.is_permitted(&key_prefixes, &topic.name)) {
+            if subscriber.iter_topics().any(|topic| is_selected(&topic)) {
                 self.outboxes.evict_subscriber(SubscriberId(index));
             }
         }
-        self.key_prefixes = Some(key_prefixes);
     }
 
     pub(super) fn advance_commands(&mut self, now: Instant) {

@@ -119,7 +119,7 @@ impl Hub {
         self.outboxes.ready.pop_front()
     }
 
-    /// Returns a connection that must be closed, because it reads too slowly or has lost a permission.
+    /// Returns a connection that must be closed, because it reads too slowly, has lost a permission or listens to a standby.
     pub fn pop_evicted(&mut self) -> Option<ConnectionId> {
         self.outboxes.evicted.pop()
     }
@@ -252,6 +252,7 @@ impl Hub {
             }
             LinkUpdate::Message(delivery) => return self.deliver_message(delivery),
             LinkUpdate::Placement(update) => self.apply_placement(now, address, update),
+            LinkUpdate::InactivePartitions(partitions) => self.evict_partition_subscribers(&partitions),
             LinkUpdate::Acknowledgment { key_prefixes, answers } => {
                 let is_first = self.links.record_acknowledgment(address);
                 if is_first && self.key_prefixes.as_ref() != Some(&key_prefixes) {

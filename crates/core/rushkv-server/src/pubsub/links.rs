@@ -1,5 +1,6 @@
 //! The server's end of a link: it registers topics, and sends messages and the changes of the map.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use rushkv_commands::notifications::EventFlags;
@@ -7,12 +8,14 @@ use rushkv_pubsub::{
     Answer, Delivery, LinkRequest, LinkUpdate, MAX_BACKLOG_BYTES, PlacementUpdate, Query,
     SHARED_PAYLOAD_BYTES, Topic,
 };
+use rushkv_store::Mode;
 use rushkv_types::change_log::MapChange;
 use rushkv_types::driver::{ConnectionId, Host};
 use rushkv_types::{Instant, PartitionId, get_partition};
 
 use super::PubSub;
 use crate::Server;
+use crate::forwarding::tunnel::is_tunnel;
 use crate::frontend::local::{CommandResult, Invocation};
 
 /// Runs `RKV.LINK`.
@@ -37,6 +40,16 @@ pub(crate) fn run_link(server: &mut Server, call: &mut Invocation<'_>) -> Comman
     server.pubsub.receives_events = registry.has_notified_link();
     drop(registry);
     server.get_caller(call).link_bytes = Some(link_bytes);
+    // A proxy finds the active cluster first, so that its subscribers can subscribe again at once.
+    if is_tunnel(id) {
+        let is_inactive =
+            |id: &PartitionId| matches!(server.store.get_mode(*id), Mode::Inactive | Mode::Reset);
+        let partitions: BTreeSet<_> =
+            server.promoted_partitions.iter().copied().filter(is_inactive).collect();
+        if !partitions.is_empty() {
+            call.writer.write_raw(&LinkUpdate::InactivePartitions(partitions).encode_reply());
+        }
+    }
     let answer_query = |(query_id, query)| {
         // A backup may not have seen the end of a subscription yet.
         let needs_primary = matches!(query, Query::ListChannels(..));
