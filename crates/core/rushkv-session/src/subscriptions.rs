@@ -22,6 +22,8 @@ pub struct Subscriber {
     pub id: SubscriberId,
     /// The state after the latest command or output.
     pub status: SubscriberStatus,
+    /// The latest result of [`Session::must_hold_messages`].
+    pub has_held_messages: bool,
 }
 
 /// Returns whether `command` changes the subscriptions of its connection.
@@ -79,14 +81,27 @@ impl<WatchState: Default> Session<WatchState> {
         has_unanswered_requests: bool,
         may_script_publish: impl Fn(Command<'_>) -> bool,
     ) -> bool {
-        let awaits_hub =
-            self.subscriber.is_some_and(|Subscriber { status, .. }| match is_subscription_command(command) {
-                true => status.queued_count >= MAX_QUEUED_COUNT,
-                false => status.has_pending_reply,
-            });
+        let may_be_publishing = has_unanswered_requests && self.publication_route.is_some();
+        let awaits_hub = self.subscriber.is_some_and(|Subscriber { status, has_held_messages, .. }| {
+            // Neither a continuous pipeline nor a blocked command may prolong the hold.
+            has_held_messages
+                || (may_be_publishing && command.get_blocking_condition().is_some())
+                || match is_subscription_command(command) {
+                    true => status.queued_count >= MAX_QUEUED_COUNT,
+                    false => status.has_pending_reply,
+                }
+        });
         awaits_hub
             || (is_hub_command(command) && has_unanswered_requests)
             || self.must_await_publishers(command, has_unanswered_requests, may_script_publish)
+    }
+
+    /// Returns whether the output of the hub must wait, because a message follows the reply of the request that has published it.
+    /// The endpoint asks before it takes that output. After true, no command starts until it has asked again without unanswered requests.
+    pub fn must_hold_messages(&mut self, has_unanswered_requests: bool) -> bool {
+        let Some(subscriber) = &mut self.subscriber else { return false };
+        subscriber.has_held_messages = has_unanswered_requests && self.publication_route.is_some();
+        subscriber.has_held_messages
     }
 
     /// Returns whether the hub has a command of this connection whose reply has not been taken.
@@ -124,7 +139,7 @@ impl<WatchState: Default> Session<WatchState> {
     pub fn push_hub_command(&mut self, hub: &mut Hub, command: HubCommand, now: Instant) {
         let id = self.subscriber.map_or_else(|| hub.add_subscriber(self.id), |subscriber| subscriber.id);
         hub.push_command(now, id, command, self.protocol);
-        self.subscriber = Some(Subscriber { id, status: hub.get_status(id) });
+        self.subscriber = Some(Subscriber { id, status: hub.get_status(id), has_held_messages: false });
     }
 
     /// Calls [`Hub::take_output`], and leaves `hub` once nothing remains in it.

@@ -10,7 +10,7 @@ use super::CommandResult;
 use super::pubsub::{get_event_flags, set_event_flags};
 use super::scripts::execute_script_command;
 use super::session::Session;
-use super::socket::Output;
+use super::socket::{CHUNK_BYTES, Output};
 
 impl Session {
     pub(super) async fn execute_login(&mut self, login: Login<'_>) -> CommandResult {
@@ -41,6 +41,7 @@ impl Session {
         if let Some(attachment) = &self.attachment {
             attachment.take_output(
                 &mut self.state,
+                !self.requests.is_empty(),
                 max_bytes.saturating_sub(output.get_byte_count()),
                 output,
             );
@@ -53,6 +54,9 @@ impl Session {
     pub fn collect_replies(&mut self, output: &mut Output) {
         if !self.state.has_pending_hub_reply() {
             self.requests.collect_replies(output);
+        }
+        if self.state.subscriber.is_some_and(|subscriber| subscriber.has_held_messages) {
+            self.take_hub_output(CHUNK_BYTES, output);
         }
     }
 

@@ -48,6 +48,8 @@ pub fn get_event_flags(user_name: &str) -> EventFlags {
 #[derive(Default)]
 struct Signal {
     has_output: Cell<bool>,
+    /// Whether that output waits for the replies of the connection.
+    is_held: Cell<bool>,
     is_evicted: Cell<bool>,
     waker: Cell<Option<Waker>>,
 }
@@ -148,9 +150,17 @@ impl Attachment {
         session.leave_hub(&mut self.shared.hub.borrow_mut());
     }
 
-    /// Moves about `max_bytes` of messages and replies to `output`.
-    pub fn take_output(&self, session: &mut Session<()>, max_bytes: usize, output: &mut Output) {
-        if self.signal.has_output.get() {
+    /// Moves about `max_bytes` of messages and replies to `output`, unless they must follow the unanswered requests.
+    pub fn take_output(
+        &self,
+        session: &mut Session<()>,
+        has_unanswered_requests: bool,
+        max_bytes: usize,
+        output: &mut Output,
+    ) {
+        let has_output = self.signal.has_output.get();
+        self.signal.is_held.set(has_output && session.must_hold_messages(has_unanswered_requests));
+        if has_output && !self.signal.is_held.get() {
             self.signal.has_output.set(session.take_hub_output(
                 &mut self.shared.hub.borrow_mut(),
                 max_bytes,
@@ -175,7 +185,7 @@ impl Attachment {
             return Err(ErrorKind::ConnectionAborted.into());
         }
         self.signal.waker.set(Some(context.waker().clone()));
-        Ok(self.signal.has_output.get())
+        Ok(self.signal.has_output.get() && !self.signal.is_held.get())
     }
 }
 

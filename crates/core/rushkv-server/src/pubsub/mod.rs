@@ -131,7 +131,9 @@ impl Server {
     /// Returns whether work has arisen since [`Self::advance_pubsub`].
     #[inline]
     pub(crate) fn has_pubsub_work(&self) -> bool {
-        !self.pubsub.releases.due_slots.is_empty() || !self.clients.closed_pubsub_connections.is_empty()
+        !self.pubsub.releases.due_slots.is_empty()
+            || !self.clients.closed_pubsub_connections.is_empty()
+            || self.has_releasable_output()
     }
 
     /// Does the work of a turn, and returns the time by which it must be called again. No notification may be pending.

@@ -11,6 +11,7 @@ use rushkv_types::{Duration, Instant};
 
 use crate::Server;
 use crate::forwarding::tunnel::{Tunnel, is_tunnel};
+use crate::frontend::connection::Connection;
 use crate::frontend::local::{CommandResult, Invocation};
 use crate::frontend::reply_queue::ReplyQueue;
 
@@ -32,6 +33,8 @@ pub(crate) struct LocalHub {
     /// The connections that have further output in the hub, and those among them whose sockets are full.
     unfinished: VecDeque<ConnectionId>,
     blocked: BTreeSet<ConnectionId>,
+    /// The connections whose output waits for their replies. See [`rushkv_session::Session::must_hold_messages`].
+    held: BTreeSet<ConnectionId>,
     last_used_at: Instant,
 }
 
@@ -82,6 +85,7 @@ pub(crate) fn run_hub_command(
             next_probe_at: server.now,
             unfinished: VecDeque::new(),
             blocked: BTreeSet::new(),
+            held: BTreeSet::new(),
             last_used_at: server.now,
         })
     });
@@ -105,12 +109,22 @@ fn write_query_reply(server: &Server, call: &mut Invocation<'_>, query: &Query) 
     query.write_reply(answers, &mut call.writer);
 }
 
+/// Omits the commands that the hub has.
+fn has_unanswered_requests(connection: &Connection) -> bool {
+    connection.output.get_reservation_count() > usize::from(connection.hub_reservation.is_some())
+}
+
 impl Server {
+    /// Returns whether a connection with held output has got all its replies.
+    pub(super) fn has_releasable_output(&self) -> bool {
+        let is_answered = |&id| !self.clients.get_connection(id).is_some_and(has_unanswered_requests);
+        self.pubsub.local_hub.as_ref().is_some_and(|local_hub| local_hub.held.iter().any(is_answered))
+    }
+
     /// See [`rushkv_session::Session::must_await_pubsub`].
     pub(crate) fn must_await_pubsub(&mut self, id: ConnectionId, command: Command<'_>) -> bool {
         let connection = self.clients.modify_connection(id).expect("the caller is connected");
-        let has_unanswered_requests =
-            connection.output.get_reservation_count() > usize::from(connection.hub_reservation.is_some());
+        let has_unanswered_requests = has_unanswered_requests(connection);
         connection
             .session
             .must_await_pubsub(command, has_unanswered_requests, |script| self.scripts.may_publish(script))
@@ -146,7 +160,10 @@ impl Server {
     }
 
     /// Returns whether more output could be moved at once.
-    fn move_hub_output(&mut self, LocalHub { hub, unfinished, blocked, .. }: &mut LocalHub) -> bool {
+    fn move_hub_output(&mut self, LocalHub { hub, unfinished, blocked, held, .. }: &mut LocalHub) -> bool {
+        unfinished.extend(
+            held.extract_if(.., |&id| !self.clients.get_connection(id).is_some_and(has_unanswered_requests)),
+        );
         if !blocked.is_empty() {
             unfinished.extend(self.clients.get_modified_connections().iter().filter(|id| blocked.remove(id)));
         }
@@ -160,12 +177,15 @@ impl Server {
             }) else {
                 return !unfinished.is_empty();
             };
-            if self.clients.get_connection(id).is_some_and(|connection| connection.is_write_blocked) {
+            let has_memory = self.clients.has_spare_memory_after(moved_bytes);
+            let Some(connection) = self.clients.modify_connection(id) else { continue };
+            if connection.session.must_hold_messages(has_unanswered_requests(connection)) {
+                held.insert(id);
+                continue;
+            } else if connection.is_write_blocked {
                 blocked.insert(id);
                 continue;
             }
-            let has_memory = self.clients.has_spare_memory_after(moved_bytes);
-            let Some(connection) = self.clients.modify_connection(id) else { continue };
             let former_bytes = connection.output.get_sendable_bytes();
             let max_bytes =
                 if has_memory { BATCH_BYTES } else { LOW_MEMORY_BATCH_BYTES }.saturating_sub(former_bytes);

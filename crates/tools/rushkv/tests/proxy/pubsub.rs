@@ -116,6 +116,37 @@ fn resp3_subscriber_runs_commands_and_gets_messages_while_it_blocks() {
 }
 
 #[test]
+fn own_message_follows_the_reply_of_its_request() {
+    let cluster = TestCluster::start_without_failover(ClusterSettings::default());
+    let proxy = Proxy::start(&cluster, &[]);
+    for address in list_endpoints(&cluster, &proxy) {
+        let mut client = PlainClient::connect(&address);
+        let key = (0..).find(|key| client.execute_command(&format!("EXISTS {key}")) == "0");
+        let (key, channel) = (key.unwrap(), address.replace(':', "-"));
+        assert_output(&mut client, &["HELLO 3", &format!("SUBSCRIBE {channel}")], &["{", "Push("]);
+        let (command, script) = (
+            format!("PUBLISH {channel} m"),
+            format!("EVAL \"redis.call('publish', '{channel}', 'm')\" 1 {key}"),
+        );
+        for _ in 0..20 {
+            assert_output(&mut client, &[&command], &["1", "Push("]);
+            assert_output(&mut client, &[&script], &["nil", "Push("]);
+            assert_output(
+                &mut client,
+                &["MULTI", &format!("DEL {key}"), &command, "EXEC"],
+                &["OK", "QUEUED", "QUEUED", "[0 ", "Push("],
+            );
+        }
+        // The message must not wait for the end of the blocked command.
+        assert_output(
+            &mut client,
+            &[&format!("{command}\r\nXREAD BLOCK 0 STREAMS {key} $")],
+            &["1", "Push("],
+        );
+    }
+}
+
+#[test]
 fn pipeline_of_commands_scripts_and_transactions_publishes_in_order() {
     let cluster =
         TestCluster::start_without_failover(ClusterSettings { server_count: 5, ..Default::default() });
@@ -234,6 +265,17 @@ fn channels_are_limited_by_the_key_prefixes_and_the_role() {
         ("PSUBSCRIBE a:*", "[psubscribe a:* 1]"),
     ]);
     assert_output(&mut reader, &[], &["[message a:1 m]"]);
+}
+
+#[test]
+fn expiry_of_the_last_field_is_reported_as_a_field_expiry_and_a_deletion() {
+    let cluster = TestCluster::start_without_failover(ClusterSettings::default());
+    let proxy = Proxy::start(&cluster, &["--notify-keyspace-events=Kghx"]);
+    let mut subscriber = subscribe_at(&proxy.address, "SUBSCRIBE __keyspace@0__:hash");
+    proxy.connect().assert_replies(&[("HSETEX hash PX 20 FIELDS 1 field 1", "1")]);
+    for event in ["hset", "hexpire", "hexpired", "del"] {
+        assert_eq!(subscriber.read_reply().unwrap(), format!("[message __keyspace@0__:hash {event}]"));
+    }
 }
 
 #[test]
