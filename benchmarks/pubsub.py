@@ -7,9 +7,11 @@ The load is `cargo build --release --example pubsub_load`. The proxy runs on the
 import argparse
 import contextlib
 import itertools
+import os
 import subprocess
 import time
 from collections.abc import Sequence
+from pathlib import Path
 
 from clusters import (
     REPOSITORY,
@@ -55,15 +57,23 @@ def run_load(
             return process.stdout.read().strip()
 
 
+def read_steal_seconds() -> float:
+    """Returns the time for which the hypervisor has withheld the cores of this process, per core."""
+    names = {f"cpu{index}" for index in os.sched_getaffinity(0)}
+    rows = [line.split() for line in Path("/proc/stat").read_text().splitlines()]
+    return sum(int(row[8]) for row in rows if row[0] in names) / os.sysconf("SC_CLK_TCK") / len(names)
+
+
 def measure_rates(
     arguments: argparse.Namespace, name: str, nodes: list[Node], addresses: list[str], channels: list[str]
 ) -> None:
     for rate in arguments.rates:
-        old_seconds = read_cpu_seconds(nodes)
+        old_seconds, old_steal_seconds = read_cpu_seconds(nodes), read_steal_seconds()
         result = run_load(arguments, addresses, channels, rate, contextlib.nullcontext())
         # The load also runs for one second of warm-up.
         core_count = (read_cpu_seconds(nodes) - old_seconds) / (arguments.duration + 1)
-        print(f"{name}: {result}, {core_count:.1f} cores", flush=True)
+        steal_share = (read_steal_seconds() - old_steal_seconds) / (arguments.duration + 1)
+        print(f"{name}: {result}, {core_count:.1f} cores, {steal_share:.1%} steal time", flush=True)
 
 
 def main() -> None:

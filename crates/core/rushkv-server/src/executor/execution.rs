@@ -449,7 +449,7 @@ impl Server {
         commit_dependency: Option<Version>,
         reply: &mut Vec<u8>,
     ) -> Option<Wait> {
-        match self.confirm_read(host, &request.header) {
+        match self.is_only_publication(request) || self.confirm_read(host, &request.header) {
             _ if reply.is_empty() => Some(self.block_request(request)),
             false => Some(Wait::Confirmation(request.header.partition)),
             true if self.store.has_publications() => {

@@ -18,7 +18,7 @@ use rushkv_types::{Duration, Epoch, Instant, PartitionId, Slot, Version, compute
 
 use crate::Server;
 use crate::executor::commits::Dependency;
-use crate::executor::request::{Destination, Origin, Request, WatchRole};
+use crate::executor::request::{Destination, Operation, Origin, Request, WatchRole};
 use crate::executor::waiting::Wait;
 
 /// The longest wait of a reply for its relays. The request has taken effect, and its client must not time out.
@@ -112,7 +112,16 @@ impl Server {
         }
     }
 
-    /// Finishes a confirmed `request` that has published and has logged nothing. Its messages follow those of the uncommitted writes.
+    /// Returns whether the `request` that has just executed has published without reading any data, and so needs no confirmation.
+    /// Like any write it has had a recent lease. A hub drops the messages of a primary whose successor it has heard.
+    #[inline]
+    pub(crate) fn is_only_publication(&self, Request { header, commands, .. }: &Request<'_>) -> bool {
+        self.store.has_publications()
+            && header.operation == Operation::Command
+            && matches!(commands[0].spec.name, "publish" | "spublish" | "rkv.publish")
+    }
+
+    /// Finishes a `request` that has published and has logged nothing. Its messages follow those of the uncommitted writes.
     #[cold]
     pub(crate) fn finish_publishing_request(
         &mut self,

@@ -3,7 +3,7 @@
 use rushkv_sim::driver::{LinkEffect, MILLISECOND};
 use rushkv_sim::plan::FaultKind;
 
-use crate::harness::{CRASH, POWER_LOSS, Script, run_adjusted_script, run_script};
+use crate::harness::{CRASH, MANAGERS, POWER_LOSS, Script, run_adjusted_script, run_script};
 
 #[test]
 fn delivery_resumes_within_200_ms_of_the_failure_of_a_primary() {
@@ -48,6 +48,45 @@ fn lost_registration_is_repeated_although_its_link_keeps_delivering() {
         }
         assert_eq!(script.execute_in_session(publisher, "PUBLISH late m"), "1");
     });
+}
+
+#[test]
+fn publication_waits_for_no_backup_but_an_isolated_primary_stops_publishing() {
+    run_script(|script| {
+        let [primary, first_backup, second_backup] = script.get_members();
+        let (publisher, subscriber) = (script.open_session(primary), script.open_session(primary));
+        assert_eq!(script.execute_in_session(subscriber, "SUBSCRIBE news"), r#"["subscribe","news",1]"#);
+        assert_eq!(script.execute_in_session(publisher, "SET key 1"), "OK");
+        script.cut_link(&[primary], &[&MANAGERS[..], &[first_backup, second_backup]].concat(), 6_000);
+        assert_eq!(script.execute_in_session(publisher, "PUBLISH news early"), "1");
+        assert_eq!(script.read_session_text(subscriber), r#"["message","news","early"]"#);
+        script.run_for(50);
+        assert_ne!(script.execute_in_session(publisher, "PUBLISH news late"), "1");
+    });
+}
+
+#[test]
+#[should_panic(expected = "the relayed message was overtaken")]
+fn known_issue_slow_relay_is_overtaken() {
+    run_adjusted_script(
+        |plan| {
+            plan.topology.partition_count = 3;
+            (plan.tuning.min_failure_timeout_ms, plan.tuning.max_failure_timeout_ms) = (3_000, 3_000);
+        },
+        |script| {
+            let (source, subscriber) = (script.get_primary(), script.open_session(script.get_primary()));
+            // The key `b` is in the first partition, and the channel `a` in the last.
+            let relay_command = |payload| format!("EVAL redis.call('PUBLISH','a','{payload}') 1 b");
+            script.execute_in_session(subscriber, "SUBSCRIBE a");
+            script.execute_command(&relay_command("zeroth"));
+            assert!(script.read_session_text(subscriber).contains("zeroth"));
+            script.impair_link(&[source], &script.get_members()[1..], LinkEffect::DelayMs(600), 2_000);
+            script.execute_command(&relay_command("first"));
+            script.execute_command("PUBLISH a second");
+            let pushes = [(); 2].map(|()| script.read_session_text(subscriber));
+            assert!(pushes[0].contains("first"), "the relayed message was overtaken: {pushes:?}");
+        },
+    );
 }
 
 /// Drains or stops the primary repeatedly, each time after `impair_cluster`, and requires the hub to get every acknowledged message.
