@@ -5,6 +5,7 @@
 
 use std::cell::Cell;
 use std::future::poll_fn;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::task::Poll;
 
 use rushkv_client::{CallError, Cause, Client, Request};
@@ -20,6 +21,30 @@ pub const INPUT_ENDED_ERROR: &str =
     "ERR the client ended its input while the command waited; it was not applied";
 const UNREADABLE_INPUT_ERROR: &str =
     "TIMEDOUT --thread-memory has no room for the requests behind this blocked command; it was not applied";
+
+/// The number of [`BlockedClient`] values in all threads.
+static BLOCKED_CLIENT_COUNT: AtomicUsize = AtomicUsize::new(0);
+
+/// Returns the number of connections whose blocking command has found no data and has not ended.
+pub fn count_blocked_clients() -> usize {
+    BLOCKED_CLIENT_COUNT.load(Relaxed)
+}
+
+/// Counts toward [`count_blocked_clients`] until it is dropped.
+struct BlockedClient;
+
+impl BlockedClient {
+    fn new() -> Self {
+        BLOCKED_CLIENT_COUNT.fetch_add(1, Relaxed);
+        Self
+    }
+}
+
+impl Drop for BlockedClient {
+    fn drop(&mut self) {
+        BLOCKED_CLIENT_COUNT.fetch_sub(1, Relaxed);
+    }
+}
 
 /// What the connection knows about its client.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -75,11 +100,13 @@ impl BlockedCommand<'_> {
         let condition = resolve_command(&arguments)?.get_blocking_condition().expect("the command can block");
         let mut attempted_at = Instant::now();
         let deadline = condition.timeout.and_then(|timeout| attempted_at.checked_add(timeout));
+        let mut blocked_client = None;
         loop {
             if let Some(reply) = self.attempt_command(slot, command, frame).await? {
                 return Ok(reply);
             }
             self.phase.set(BlockingPhase::Waiting);
+            blocked_client.get_or_insert_with(BlockedClient::new);
             let wait = async {
                 let is_ready = self
                     .client

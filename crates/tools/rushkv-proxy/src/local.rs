@@ -4,9 +4,10 @@
 use rushkv_commands::Command;
 use rushkv_resp::ReplyWriter;
 use rushkv_server::execute_single_shard_command;
-use rushkv_session::{Action, Endpoint, Information, Login, USER_CHANGE_ERROR};
+use rushkv_session::{Action, Endpoint, Information, Login, USER_CHANGE_ERROR, list_fields};
 
 use super::CommandResult;
+use super::blocking::count_blocked_clients;
 use super::pubsub::{get_event_flags, set_event_flags};
 use super::scripts::execute_script_command;
 use super::session::Session;
@@ -102,7 +103,12 @@ impl Session {
                     self.state.format_client(&self.peer_address, &user_name, age.as_secs()) + "\n",
                 );
             }
-            Action::DescribeEndpoint(names) => Information::new(&self.endpoint).write_sections(names, writer),
+            Action::DescribeEndpoint(names) => {
+                let mut information = Information::new(&self.endpoint);
+                information
+                    .add_fields("Clients", list_fields! { "blocked_clients": count_blocked_clients() });
+                information.write_sections(names, writer)
+            }
             Action::ListParameters(patterns) => {
                 let event_flags = get_event_flags(&self.backends.get_user_name(self.state.id));
                 Endpoint { event_flags, ..self.endpoint }.write_parameters(patterns, Vec::new(), writer)

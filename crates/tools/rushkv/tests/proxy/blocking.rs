@@ -43,9 +43,11 @@ fn client_that_leaves_while_blocked_takes_no_item() {
     let cluster = start_cluster();
     let proxy = Proxy::start(&cluster, &[]);
     let mut closed = block_client(&cluster, &proxy, "BLPOP {q}jobs 0", 1);
+    let mut client = proxy.connect();
+    assert!(client.execute_command("INFO clients").contains("blocked_clients:1\r"));
     closed.stream.shutdown(std::net::Shutdown::Write).unwrap();
     assert_eq!([closed.read_reply(), closed.read_reply()], [Some("nil".into()), None]);
-    let mut client = proxy.connect();
+    assert!(client.execute_command("INFO clients").contains("blocked_clients:0\r"));
     client.assert_replies(&[
         ("RPUSH {q}jobs a b", "2"),
         ("BLMOVE {q}other {q}jobs LEFT LEFT 0.1", "nil"),
