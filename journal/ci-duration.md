@@ -29,6 +29,7 @@ Consecutive timings on the busy machine varied by 15%, which first hid the gain 
 | Also the code in huge pages. Rejected | 36.2 s | 2% |
 
 Two more changes were not timed by themselves. `sandbox.lua` is compiled once per process, which also serves the product, and a directory sync of the simulated disk is no longer quadratic. The profile attributes about 4% and 1.7% to them.
+With all changes and the other commits up to a25cfcac, the 120 seeds took 30.8 and 32.9 s, against 39.9 and 40.2 s at a79fa6c6 and 32.6 s without these two (measured at the same time). That is 21% less, far from the former 0.1 s per seed.
 
 Profile-guided optimization suits such a profile, but was not tried: it needs an `llvm-profdata` of the compiler's LLVM version, which the toolchain lacks, and a second build before the first seed.
 The remaining cost is the product's fixed work per turn, spread over dozens of functions.
