@@ -20,11 +20,13 @@ from dev_cluster import Cluster, Node, run_credentials
 PATH_OPTIONS: dict[str, list[object]] = {
     "native": [],
     "direct": ["--stock"],
+    "direct-unbounded": ["--stock", "--pipeline", 1_000_000],
     "direct-200": ["--stock", "--connections", 200],
     "proxy": ["--stock", "--connections", 200],
 }
 SERVER_COUNT = 3
 SURGE_SECONDS = 5
+SURGE_THREAD_COUNT = 6
 # The commands per second of the limited user on each server.
 USER_LIMIT = 2_500
 LIGHT_RATE = 1_000
@@ -104,15 +106,15 @@ def print_timeline(name: str, rows: list[list[float]], start_time: float, result
 
 
 def measure_surge(target: Target) -> None:
-    closed_loop = ["--warmup", 1, "--duration", SURGE_SECONDS, "--threads", 2, "--max-waiting", 8192]
-    capacity = target.run_load(1_200_000, *closed_loop)["achieved_ops_per_s"]
+    closed_loop = ["--warmup", 1, "--duration", SURGE_SECONDS, "--threads", 4, "--max-waiting", 8192]
+    capacity = target.run_load(2_000_000, *closed_loop)["achieved_ops_per_s"]
     start_time = int(time.time()) + 2
     warm_start = ["--start-at", start_time, "--warmup", 3, "--duration"]
     loads: dict[str, tuple[float, list[object]]] = {
         "steady": (0.3 * capacity, [*warm_start, SURGE_SECONDS + 2]),
         "surge": (
             2.7 * capacity,
-            ["--start-at", start_time + 3, "--duration", SURGE_SECONDS, "--threads", 3],
+            ["--start-at", start_time + 3, "--duration", SURGE_SECONDS, "--threads", SURGE_THREAD_COUNT],
         ),
         "light": (LIGHT_RATE, [*warm_start, SURGE_SECONDS]),
     }
@@ -158,7 +160,7 @@ def measure_limit(target: Target) -> None:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     add_cluster_arguments(parser)
-    parser.set_defaults(server_cpus="0-2", load_cpus="4-7")
+    parser.set_defaults(server_cpus="0-2", load_cpus="4-13")
     parser.add_argument("case", choices=["surge", "limit"])
     parser.add_argument("--proxy-cpus", default="3")
     parser.add_argument("--paths", nargs="+", choices=PATH_OPTIONS, default=list(PATH_OPTIONS))

@@ -116,6 +116,11 @@ impl RunResult {
     /// Counts a failed request or a wrong reply.
     #[cold]
     pub fn record_error(&mut self, error: &ReplyError) {
+        if let ReplyError::Failed(text) = error
+            && let Some(count) = self.errors.get_mut(text)
+        {
+            return *count += 1;
+        }
         let is_wrong = matches!(error, ReplyError::Wrong(_));
         self.wrong_count += u64::from(is_wrong);
         self.count_error_text(error.to_string(), 1);
