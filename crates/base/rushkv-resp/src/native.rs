@@ -767,6 +767,12 @@ fn write_bytes(output: &mut Vec<u8>, bytes: &[u8]) {
     output.extend_from_slice(bytes);
 }
 
+/// Returns the total size of the frame at the start of `input`, once its length field is complete.
+#[inline]
+pub fn peek_frame_size(input: &[u8]) -> Option<usize> {
+    Some(LENGTH_BYTES + u32::from_le_bytes(*input.first_chunk()?) as usize)
+}
+
 #[inline]
 fn split_frame(input: &[u8], limit: usize) -> Result<Option<(Reader<'_>, usize)>, FrameError> {
     let Some((length, rest)) = input.split_first_chunk::<LENGTH_BYTES>() else { return Ok(None) };

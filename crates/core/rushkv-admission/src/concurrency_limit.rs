@@ -5,7 +5,7 @@
 
 use rushkv_types::Instant;
 
-use crate::tuning::{CONCURRENCY_PERIOD, MIN_CONCURRENCY, PACING_PERIOD, RECOVERY_DELAY};
+use crate::tuning::{CONCURRENCY_PERIOD, MIN_CONCURRENCY, RECOVERY_DELAY};
 
 /// The limit of one connection. It starts without any.
 #[derive(Clone, Copy)]
@@ -35,12 +35,19 @@ impl ConcurrencyLimit {
         self.peak_count = self.peak_count.max(request_count);
     }
 
-    /// Returns the limit for a connection with `request_count` requests in progress. `detect_congestion` returns whether the shared
-    /// queues are long, and is called at most once per period.
+    /// Records that the connection sheds. Its limit then rises only slowly, because any further request would just wait.
+    #[inline]
+    pub fn record_overload(&mut self, now: Instant) {
+        self.congested_at = now;
+    }
+
+    /// Returns the limit for a connection with `request_count` requests in progress. It does not fall below `min_count`.
+    /// `detect_congestion` returns whether the shared queues are long, and is called at most once per period.
     #[inline]
     pub fn update_limit(
         &mut self,
         request_count: usize,
+        min_count: usize,
         now: Instant,
         detect_congestion: impl FnOnce() -> bool,
     ) -> usize {
@@ -52,7 +59,7 @@ impl ConcurrencyLimit {
             self.max_request_count = match is_congested {
                 // The previous decrease has not taken effect yet.
                 true if request_count > limit => limit,
-                true => (limit.min(peak_count + peak_count / 4) * 3 / 4).max(MIN_CONCURRENCY),
+                true => (limit.min(peak_count + peak_count / 4) * 3 / 4).max(MIN_CONCURRENCY.max(min_count)),
                 false if peak_count < limit && calm_duration >= 4 * RECOVERY_DELAY => usize::MAX,
                 // Hundreds of connections could otherwise save up for the same burst.
                 false if peak_count < limit => limit,
@@ -62,49 +69,5 @@ impl ConcurrencyLimit {
             (self.updated_at, self.congested_at) = (now, if is_congested { now } else { self.congested_at });
         }
         self.max_request_count
-    }
-}
-
-/// The limit of a connection whose service rate may be very low. It starts at one request, because a single burst could be seconds
-/// of work, during which the other connections of its user would get no reply.
-#[derive(Clone, Copy, Default)]
-pub struct PacingWindow {
-    /// The start of the current period, and the total of finished requests then.
-    period_start: (Instant, u64),
-    previous_count: u64,
-}
-
-impl PacingWindow {
-    /// Returns the limit for a connection that has finished `total_count` requests.
-    pub fn update_limit(&mut self, total_count: u64, now: Instant) -> usize {
-        let (duration, count) = (now - self.period_start.0, total_count.saturating_sub(self.period_start.1));
-        if duration < PACING_PERIOD {
-            return 1 + self.previous_count.max(count) as usize;
-        }
-        self.previous_count = (u128::from(count) * PACING_PERIOD.as_nanos() / duration.as_nanos()) as u64;
-        self.period_start = (now, total_count);
-        1 + self.previous_count as usize
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::get_time;
-
-    #[test]
-    fn limit_follows_the_work_that_fits_without_a_queue() {
-        let (mut limit, mut request_count) = (ConcurrencyLimit::default(), 60_000_usize);
-        for (start_ms, fitting_count) in [(0, 1_000), (1_000, 8_000)] {
-            for time_ms in start_ms..start_ms + 1_000 {
-                let is_congested = request_count > fitting_count;
-                request_count =
-                    limit.update_limit(request_count, get_time(time_ms), || is_congested).min(60_000);
-            }
-            assert!(
-                (fitting_count * 2 / 3..fitting_count * 3 / 2).contains(&request_count),
-                "{request_count}"
-            );
-        }
     }
 }

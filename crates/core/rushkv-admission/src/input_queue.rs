@@ -68,6 +68,12 @@ impl InputQueue {
         self.is_shedding(now) || self.demand.is_exceeded()
     }
 
+    /// Returns whether the connection has sent twice the burst that its usual demand permits.
+    #[inline]
+    pub fn is_demand_far_exceeded(&self) -> bool {
+        self.demand.is_far_exceeded()
+    }
+
     /// Returns whether the connection causes its backlog itself, so that it should yield to those with their usual demand.
     #[inline]
     pub fn is_excess(&self, now: Instant) -> bool {
@@ -109,6 +115,23 @@ impl InputQueue {
         backlog.is_burst |= byte_count >= backlog.burst_start.1 + BURST_BYTES;
         backlog.end_offset += byte_count - former_bytes;
         self.detector.record_arrival((byte_count - former_bytes) as u64);
+    }
+
+    /// Like [`Self::record_input`], if the last `read_bytes` have arrived during the last `unread_duration`, in which the socket was not
+    /// read. A connection that sheds assumes a steady arrival, and so refuses the part that has waited too long there.
+    pub fn record_delayed_input(
+        &mut self,
+        byte_count: usize,
+        read_bytes: usize,
+        unread_duration: Duration,
+        now: Instant,
+    ) {
+        if self.is_shedding(now) && unread_duration > MAX_QUEUE_DELAY {
+            let recent_bytes = read_bytes as u128 * MAX_QUEUE_DELAY.as_nanos() / unread_duration.as_nanos();
+            let expired_at = Instant(now.0.saturating_sub(2 * MAX_QUEUE_DELAY.as_nanos() as u64));
+            self.record_input(byte_count - recent_bytes as usize, expired_at);
+        }
+        self.record_input(byte_count, now);
     }
 
     /// Records that the first `byte_count` bytes have been executed or refused. `has_read` states that they include a read of a key.
@@ -226,6 +249,18 @@ mod tests {
         let (refused_bytes, max_delay) = run_connections(2, true, |_| 3_000);
         assert!((7_000_000..8_000_000).contains(&refused_bytes), "{refused_bytes}");
         assert!(max_delay < 2 * MAX_QUEUE_DELAY, "{max_delay:?}");
+    }
+
+    #[test]
+    fn input_that_has_waited_in_the_socket_is_refused_only_while_shedding() {
+        for (is_shedding, expected_offsets) in [(false, 0..0), (true, 0..3_000)] {
+            let (mut queue, now) = (InputQueue::default(), get_time(1_000));
+            if is_shedding {
+                queue.record_refusal(now);
+            }
+            queue.record_delayed_input(4_000, 4_000, 4 * MAX_QUEUE_DELAY, now);
+            assert_eq!(queue.find_refused_input(1, &mut Contention::default(), false, now), expected_offsets);
+        }
     }
 
     #[test]

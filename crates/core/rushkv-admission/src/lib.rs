@@ -11,16 +11,18 @@ mod fair_queue;
 mod input_queue;
 mod overload;
 mod rate_limiter;
+mod recent_count;
 mod service_rate;
 pub mod tuning;
 mod usual_demand;
 
-pub use concurrency_limit::{ConcurrencyLimit, PacingWindow};
+pub use concurrency_limit::ConcurrencyLimit;
 pub use contention::Contention;
 pub use fair_queue::{FairQueue, VirtualTime};
 pub use input_queue::InputQueue;
 pub use overload::{Capacity, OverloadDetector};
 pub use rate_limiter::RateLimiter;
+pub use recent_count::RecentCount;
 pub use service_rate::ServiceRate;
 
 /// The reply to a RESP command that has been shed. No library repeats it, so it causes no duplicate and no change of order.

@@ -30,12 +30,15 @@ struct Growth {
 impl Growth {
     /// Ends the period if it is over at `now`. Returns whether the backlog has satisfied `rule`.
     fn advance_period(&mut self, rule: &GrowthRule, is_eligible: bool, now: Instant) -> bool {
-        if now - self.started_at >= rule.period {
+        let elapsed = now - self.started_at;
+        let is_due = elapsed >= rule.period
+            || (elapsed >= rule.period / 2 && self.duration + elapsed >= rule.duration);
+        if is_due && (self.served_count >= rule.min_served_count || elapsed >= SLOW_GROWTH.period) {
             let has_grown = is_eligible
                 && self.served_count > 0
                 && self.arrived_count * 100 >= self.served_count * rule.min_load_percent;
             let (period_count, duration) = match has_grown {
-                true => (self.period_count + 1, self.duration + (now - self.started_at)),
+                true => (self.period_count + 1, self.duration + elapsed),
                 false => Default::default(),
             };
             *self = Self { started_at: now, period_count, duration, ..Self::default() };
@@ -125,7 +128,7 @@ mod tests {
 
     #[test]
     fn surge_is_shed_early_and_any_other_overload_late() {
-        assert_eq!(find_shedding_start(Some(&FAST_GROWTH), |_| (300, 100)), Some(120));
+        assert_eq!(find_shedding_start(Some(&FAST_GROWTH), |_| (300, 100)), Some(100));
         assert_eq!(find_shedding_start(Some(&FAST_GROWTH), |_| (110, 100)), Some(2_000));
         assert_eq!(find_shedding_start(None, |_| (300, 100)), Some(2_000));
     }

@@ -3,32 +3,42 @@
 use rushkv_types::Duration;
 
 /// Under overload, a request that has waited for this long is refused.
-pub const MAX_QUEUE_DELAY: Duration = Duration::from_millis(30);
+pub const MAX_QUEUE_DELAY: Duration = Duration::from_millis(20);
 /// Shedding ends after this time without a refusal.
-pub(crate) const SHEDDING_TIMEOUT: Duration = Duration::from_millis(500);
+pub const SHEDDING_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// A backlog is an overload once it has grown for `duration`, in at least two consecutive periods. A period is longer than `period` if
-/// its queue is not inspected in time.
+/// its queue is not inspected in time, and the last one may have half of that length.
 pub struct GrowthRule {
     pub(crate) period: Duration,
     pub(crate) duration: Duration,
     /// The least ratio of the arrived to the served work in each period.
     pub(crate) min_load_percent: u64,
+    /// A period with less served work is extended, up to that of [`SLOW_GROWTH`].
+    pub(crate) min_served_count: u64,
 }
 
 /// The rule for a surge. It ends before the queue delay at three times the capacity is much above 100 ms.
 pub(crate) const FAST_GROWTH: GrowthRule = GrowthRule {
     period: Duration::from_millis(40),
-    duration: Duration::from_millis(120),
+    duration: Duration::from_millis(100),
     min_load_percent: 130,
+    min_served_count: 0,
 };
-/// The rule for a native client, which knows that its caller has added the calls.
-pub const DEMAND_GROWTH: GrowthRule = GrowthRule { min_load_percent: 110, ..FAST_GROWTH };
+/// The rule for a native client, which knows that its caller has added the calls. One of hundreds of clients gets its replies in rounds
+/// that are over a period apart.
+pub const DEMAND_GROWTH: GrowthRule = GrowthRule {
+    duration: Duration::from_millis(120),
+    min_load_percent: 110,
+    min_served_count: 24,
+    ..FAST_GROWTH
+};
 /// The rule for a slight overload or a degraded server. It outlasts the transfer of that server's primaries.
 pub(crate) const SLOW_GROWTH: GrowthRule = GrowthRule {
     period: Duration::from_millis(500),
     duration: Duration::from_secs(2),
     min_load_percent: 103,
+    min_served_count: 0,
 };
 
 /// A connection's demand is the usual one up to this percentage of its average, plus a burst of this size and of the bytes of this time.
@@ -65,18 +75,26 @@ pub const CONCURRENCY_PERIOD: Duration = Duration::from_millis(10);
 pub(crate) const RECOVERY_DELAY: Duration = Duration::from_millis(100);
 /// A proxy is congested if its calls wait this long for their servers.
 pub const MAX_CALL_QUEUE_DELAY: Duration = Duration::from_millis(10);
-/// The same for a connection that waits for the time slice of the excess connections.
-pub const MAX_SLICE_DELAY: Duration = Duration::from_millis(20);
 /// The same for a task that waits for a thread which other connections need too.
 pub const MAX_THREAD_DELAY: Duration = Duration::from_millis(4);
 /// The connections of a proxy thread that have an excess demand let all other tasks run at this interval.
-pub const EXCESS_TIME_SLICE: Duration = Duration::from_millis(1);
-/// A connection of a user with a rate limit has as many requests in progress as have finished in this time, plus one.
-pub(crate) const PACING_PERIOD: Duration = Duration::from_millis(50);
+pub const EXCESS_TIME_SLICE: Duration = Duration::from_millis(2);
+/// The time in which each of those connections should get one round. A round costs two system calls, whatever its size.
+pub const EXCESS_CYCLE_DURATION: Duration = Duration::from_millis(25);
+/// A saturated proxy thread delays the first replies of a pipeline for at most this long, so that one write carries all.
+pub const MAX_OUTPUT_DELAY: Duration = Duration::from_millis(12);
+/// A connection of a user with a rate limit has as many requests in progress as have finished in this time, plus one. A single burst
+/// could be seconds of work, during which the other connections of its user would get no reply.
+pub const PACING_PERIOD: Duration = Duration::from_millis(50);
+/// The window of a native connection holds at least as many calls as its server has answered in this time.
+pub const MIN_WINDOW_DURATION: Duration = Duration::from_millis(15);
 pub(crate) const MIN_CONCURRENCY: usize = 2;
 
 /// A server reports its load to a native client that has had a backlog there for this long, and then at this interval.
 pub const LOAD_REPORT_INTERVAL: Duration = Duration::from_millis(5);
+/// While it waits for the event loop, that backlog must also have outlasted its rounds in this many turns, or one round and
+/// [`MAX_QUEUE_DELAY`]. A smaller window would not shorten the wait for the first round.
+pub const STANDING_TURN_COUNT: u32 = 2;
 /// The time for which such a report is valid. It exceeds the interval of the server's sweeps.
 pub const LOAD_REPORT_LIFETIME: Duration = Duration::from_millis(120);
 /// While the storage is the bottleneck, this many waiting calls of one connection are a backlog too.

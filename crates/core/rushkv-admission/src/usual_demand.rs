@@ -47,6 +47,12 @@ impl UsualDemand {
         self.excess_bytes > self.get_burst_bytes()
     }
 
+    /// Returns whether the bucket is full. The random bursts of a usual demand rarely fill it.
+    #[inline]
+    pub(crate) fn is_far_exceeded(&self) -> bool {
+        self.excess_bytes >= 2 * self.get_burst_bytes()
+    }
+
     #[inline]
     fn get_burst_bytes(&self) -> u64 {
         DEMAND_BURST_BYTES + self.compute_permitted_bytes(DEMAND_BURST_DURATION)

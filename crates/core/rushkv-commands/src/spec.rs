@@ -135,6 +135,12 @@ impl CommandSpec {
         self.handler.is_some()
     }
 
+    /// Returns whether the first argument of every such command is a key.
+    #[inline]
+    pub fn starts_with_key(&self) -> bool {
+        matches!(self.keys, KeyPositions::Range { first: 1, .. })
+    }
+
     /// Writes the command's entry in the reply of `COMMAND`.
     pub(crate) fn write_info(&self, reply: &mut ReplyWriter<'_>) {
         let (mut flags, category) = match self.access {

@@ -33,7 +33,7 @@ mod server;
 mod settings;
 
 pub use admin::statistics::{Metric, ServerCounters, ServerStatistics};
-pub use admission::shedding::is_sheddable;
+pub use admission::shedding::find_sheddable_command;
 
 pub use frontend::single_shard::execute_single_shard_command;
 pub use frontend::users::{InvalidPasswordHash, PasswordHash, SALT_BYTES, User, UserRole};

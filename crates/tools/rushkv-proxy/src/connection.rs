@@ -8,6 +8,7 @@ use std::rc::Rc;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
+use rushkv_admission::tuning::{MAX_QUEUE_DELAY, MAX_THREAD_DELAY};
 use rushkv_client::{Client, ReplyAllowance};
 use rushkv_commands::resolve_command;
 use rushkv_resp::limits::MAX_UNAUTHENTICATED_BYTES;
@@ -86,6 +87,8 @@ enum Stop {
     /// The rest of the input is at most a part of one request.
     NeedsInput,
     Backpressure,
+    /// The connection has used its round, and continues in its next time slice.
+    EndOfRound,
     /// This request runs alone, and the pipeline is empty.
     Exclusive(ExclusiveRequest),
 }
@@ -196,7 +199,7 @@ impl<Stream: AsyncRead + AsyncWrite + Unpin> Connection<Stream> {
                 self.session.take_hub_output(limits.read_bytes, &mut self.socket.output);
             }
             self.session.collect_replies(&mut self.socket.output);
-            let is_waiting = !self.session.requests.is_empty() && self.socket.output.get_byte_count() == 0;
+            let is_waiting = self.is_client_waiting();
             self.release_failed_slots()?;
             self.refuse_abandoned_writes().await;
             self.is_stopping = self.stop_listener.is_stopping();
@@ -248,9 +251,13 @@ impl<Stream: AsyncRead + AsyncWrite + Unpin> Connection<Stream> {
             // Neither a call nor the client may wake this connection again.
             let needs_timer = !has_reply_memory
                 || pressure == Pressure::Moderate && self.socket.is_write_blocked && !has_input_room;
-            let is_input_drained = stop == Stop::NeedsInput && !self.has_unread_input;
-            self.wait_for_progress(should_read, needs_memory, needs_timer, is_input_drained).await?;
+            self.wait_for_progress(should_read, needs_memory, needs_timer, &stop).await?;
         }
+    }
+
+    /// Returns whether the client has all replies before an unanswered request.
+    fn is_client_waiting(&self) -> bool {
+        !self.session.requests.is_empty() && self.socket.output.get_byte_count() == 0
     }
 
     /// Returns whether the input must stay unanswered for now, because the proxy is stopping. A library repeats requests
@@ -395,14 +402,8 @@ impl<Stream: AsyncRead + AsyncWrite + Unpin> Connection<Stream> {
         let (session, input, mut offset) = (&mut self.session, self.socket.input.get_bytes(), 0);
         let output = &mut self.socket.output;
         self.parser.set_max_request_bytes(get_max_request_bytes(session.is_authenticated()));
-        let allowance = self.admission.begin_pass(
-            session.state.id,
-            session.client.as_ref(),
-            &mut session.requests,
-            input.len(),
-            now,
-        );
-        let mut request_count = 0;
+        let allowance = self.admission.begin_pass(session, input.len(), now);
+        let (mut request_count, mut shed_count, was_empty) = (0, 0, session.requests.is_empty());
         let stop = loop {
             if session.is_closing
                 || output.get_byte_count() >= limits.output_bytes
@@ -410,9 +411,22 @@ impl<Stream: AsyncRead + AsyncWrite + Unpin> Connection<Stream> {
             {
                 break Stop::Backpressure;
             }
-            let is_shed = allowance.refused_offsets.contains(&offset);
-            if !is_shed && offset < input.len() && !allowance.permits_command(&session.requests) {
+            if allowance.refused_offsets.contains(&offset)
+                && !self.is_stopping
+                && self.parser.is_at_request_start()
+                && let (count @ 1.., byte_count) =
+                    session.shed_commands(&input[offset..], allowance.refused_offsets.end - offset)
+            {
+                (offset, request_count, shed_count) =
+                    (offset + byte_count, request_count + count, shed_count + count);
+                session.collect_replies(output);
+                continue;
+            }
+            if offset < input.len() && !allowance.permits_command(&session.requests) {
                 break Stop::Backpressure;
+            }
+            if offset < input.len() && request_count - shed_count >= allowance.round_size {
+                break Stop::EndOfRound;
             }
             match self.parser.parse_request(&input[offset..]) {
                 Ok(ParsedRequest::Incomplete) => break Stop::NeedsInput,
@@ -420,9 +434,6 @@ impl<Stream: AsyncRead + AsyncWrite + Unpin> Connection<Stream> {
                 Ok(ParsedRequest::Request { length, .. }) if self.is_stopping => {
                     session.refuse_request(STOPPING_ERROR.into());
                     offset += length;
-                }
-                Ok(ParsedRequest::Request { length, frame }) if is_shed && session.shed_request(&frame) => {
-                    offset += length
                 }
                 Ok(ParsedRequest::Request { length, frame }) => match session.dispatch_request(&frame) {
                     Dispatch::Started => offset += length,
@@ -451,14 +462,8 @@ impl<Stream: AsyncRead + AsyncWrite + Unpin> Connection<Stream> {
         };
         request_count += usize::from(matches!(stop, Stop::Exclusive(_)));
         self.pipeline_duration.record_execution(request_count, offset);
-        match stop {
-            Stop::NeedsInput => self.admission.input.end_backlog(),
-            _ => self
-                .admission
-                .input
-                .record_execution(offset, std::mem::take(&mut session.requests.has_new_read)),
-        }
-        self.admission.limit.record_count(session.requests.count_admitted_steps());
+        self.admission.record_execution(&mut session.requests, offset, stop == Stop::NeedsInput);
+        self.admission.end_pass(&session.requests, request_count - shed_count, was_empty, now);
         // A grant covers one request.
         self.has_input_grant &= offset == 0;
         self.socket.input.consume_bytes(offset);
@@ -548,31 +553,66 @@ impl<Stream: AsyncRead + AsyncWrite + Unpin> Connection<Stream> {
         self.account.set_charge(Usage { total_bytes, buffered_bytes });
     }
 
+    /// Returns how long the output should wait for the other replies of its pipeline.
+    fn get_output_delay(&self) -> Option<Duration> {
+        let is_partial = (1..CHUNK_BYTES).contains(&self.socket.output.get_byte_count())
+            && self.session.requests.has_calls()
+            && !self.socket.is_write_blocked;
+        let deadline = self.admission.output_deadline.filter(|_| is_partial)?;
+        Some(deadline - read_clock()).filter(|delay| !delay.is_zero())
+    }
+
+    /// Writes the replies of an excess connection, and waits for its next time slice. Returns whether there was progress.
+    ///
+    /// If that wait is long, the calls of the round finish first. One write then carries all their replies, a cycle earlier.
+    async fn finish_round(&mut self) -> io::Result<bool> {
+        let mut has_progress = false;
+        if self.admission.slice_delay >= MAX_THREAD_DELAY && self.session.requests.has_calls() {
+            let mut timer = pin!(sleep(self.admission.slice_delay.min(MAX_QUEUE_DELAY)));
+            poll_fn(|context| {
+                while self.session.requests.poll_results(context).is_ready() {
+                    has_progress = true;
+                }
+                if self.session.requests.has_calls() { timer.as_mut().poll(context) } else { Poll::Ready(()) }
+            })
+            .await;
+            self.session.collect_replies(&mut self.socket.output);
+            let now = read_clock();
+            let is_waiting = self.is_client_waiting() | self.limit_pipeline_duration(now)?;
+            self.update_reply_timeout(is_waiting, now);
+        }
+        has_progress |= poll_fn(|context| Poll::Ready(self.socket.poll_output(context))).await?.is_ready();
+        self.update_charge();
+        self.admission.wait_for_slice().await;
+        Ok(has_progress)
+    }
+
     /// Waits until bytes have been transferred, a call has finished or, if `needs_memory`, there is spare memory. If
-    /// `needs_timer`, it waits for at most [`PRESSURE_CHECK_INTERVAL`]. `is_input_drained` states that no request waits for its start.
+    /// `needs_timer`, it waits for at most [`PRESSURE_CHECK_INTERVAL`]. `stop` has ended the last pass.
     async fn wait_for_progress(
         &mut self,
         should_read: bool,
         needs_memory: bool,
         needs_timer: bool,
-        is_input_drained: bool,
+        stop: &Stop,
     ) -> io::Result<()> {
+        let is_input_drained = *stop == Stop::NeedsInput && !self.has_unread_input;
         self.authentication_timer.update_state(self.session.is_authenticated());
+        let was_write_blocked = self.socket.is_write_blocked;
+        let is_idle = self.session.requests.is_empty() && self.socket.input.get_bytes().is_empty();
+        // Boxing the rare path keeps the future of an idle connection small.
+        let mut has_progress = self.session.requests.is_excess && Box::pin(self.finish_round()).await?;
+        has_progress |= *stop == Stop::EndOfRound;
         let accepts_hub_output = self.accepts_hub_output();
         let mut spare_memory = needs_memory.then(|| Box::pin(self.account.wait_for_spare_memory()));
         let check_interval = if self.is_stopping { CLOSE_CHECK_INTERVAL } else { PRESSURE_CHECK_INTERVAL };
-        let mut check_timer = (needs_timer || self.is_stopping).then(|| Box::pin(sleep(check_interval)));
-        let (mut read_bytes, was_write_blocked) = (0, self.socket.is_write_blocked);
-        let is_idle = self.session.requests.is_empty() && self.socket.input.get_bytes().is_empty();
-        let mut has_progress = false;
-        if self.session.requests.is_excess {
-            has_progress = poll_fn(|context| Poll::Ready(self.socket.poll_output(context))).await?.is_ready();
-            // Boxing the rare path keeps the future of an idle connection small.
-            Box::pin(self.admission.wait_for_slice()).await;
-        }
+        let output_delay = self.get_output_delay();
+        let check_interval = output_delay.or((needs_timer || self.is_stopping).then_some(check_interval));
+        let mut check_timer = check_interval.map(|interval| Box::pin(sleep(interval)));
+        let mut read_bytes = 0;
         poll_fn(|context| {
             self.authentication_timer.check_timeout(context)?;
-            has_progress |= self.socket.poll_output(context)?.is_ready();
+            has_progress |= output_delay.is_none() && self.socket.poll_output(context)?.is_ready();
             has_progress |= self.session.requests.poll_results(context).is_ready();
             if let Some(attachment) = &self.session.attachment {
                 has_progress |=
@@ -590,9 +630,9 @@ impl<Stream: AsyncRead + AsyncWrite + Unpin> Connection<Stream> {
         })
         .await?;
         if read_bytes > 0 {
-            self.admission.input.record_read(read_bytes, read_clock());
             let is_idle = is_idle && self.socket.output.get_byte_count() == 0;
             let now = read_clock();
+            self.admission.record_read(read_bytes, self.socket.input.get_bytes().len(), now);
             self.resend_risk.record_input(read_bytes, is_idle, now);
             if is_idle {
                 self.pipeline_duration = PipelineDuration::default();

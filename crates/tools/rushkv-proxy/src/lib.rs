@@ -79,6 +79,8 @@ const REPORT_TIMEOUT: Duration = Duration::from_secs(1);
 const KEEPALIVE_TIME: Duration = Duration::from_secs(60);
 /// A request and a reply of the maximum sizes must fit, with their copies.
 const MIN_THREAD_MEMORY_BYTES: u64 = 192 << 20;
+/// Each thread has its own connections to all servers, so a sidecar on a large host must not have one per core.
+const MAX_DEFAULT_THREAD_COUNT: usize = 4;
 const UNEXPECTED_REPLY: &str = "ERR a server sent a reply of an unexpected type";
 
 /// The arguments of `rushkv proxy`.
@@ -98,9 +100,9 @@ pub struct ProxyOptions {
     /// below the timeout after which the clients' libraries send a request again.
     #[arg(long, value_name = "MILLISECONDS", default_value_t = DEFAULT_REPLY_TIMEOUT.as_millis() as u32, value_parser = clap::value_parser!(u32).range(1..))]
     reply_timeout: u32,
-    /// The number of threads.
-    #[arg(long, value_name = "N", default_value = "2")]
-    threads: NonZeroUsize,
+    /// The number of threads [default: one per core, at most 4, and no more than a container's memory limit allows].
+    #[arg(long, value_name = "N")]
+    threads: Option<NonZeroUsize>,
     /// The largest number of client connections.
     #[arg(long, value_name = "N", default_value_t = 10_000)]
     max_connections: u32,
@@ -115,6 +117,14 @@ pub struct ProxyOptions {
     metrics_listen: Option<String>,
     #[command(flatten)]
     reads: ReadOptions,
+}
+
+impl ProxyOptions {
+    fn get_thread_count(&self, memory_limit_bytes: Option<u64>) -> usize {
+        let core_count = std::thread::available_parallelism().map_or(1, NonZeroUsize::get);
+        let default_count = compute_thread_count(core_count, self.thread_memory, memory_limit_bytes);
+        self.threads.map_or(default_count, NonZeroUsize::get)
+    }
 }
 
 /// The parameters that all threads share.
@@ -159,8 +169,19 @@ fn load_frontend(options: &ProxyOptions) -> anyhow::Result<Frontend> {
     Ok(frontend)
 }
 
-/// Runs the proxy until SIGTERM or SIGINT, and then until its clients have their replies.
-pub fn run_proxy(options: &ProxyOptions) -> anyhow::Result<()> {
+/// Returns the default of `--threads`. The budgets of the threads take at most three quarters of `memory_limit_bytes`.
+fn compute_thread_count(
+    core_count: usize,
+    thread_memory_bytes: u64,
+    memory_limit_bytes: Option<u64>,
+) -> usize {
+    let budget_count =
+        memory_limit_bytes.map_or(usize::MAX, |bytes| (bytes / 4 * 3 / thread_memory_bytes) as usize);
+    core_count.min(budget_count).clamp(1, MAX_DEFAULT_THREAD_COUNT)
+}
+
+/// Runs the proxy until SIGTERM or SIGINT, and then until its clients have their replies. `memory_limit_bytes` is that of its container.
+pub fn run_proxy(options: &ProxyOptions, memory_limit_bytes: Option<u64>) -> anyhow::Result<()> {
     ensure!(
         options.thread_memory >= MIN_THREAD_MEMORY_BYTES,
         "--thread-memory is {} bytes, expected at least {}MiB",
@@ -176,7 +197,8 @@ pub fn run_proxy(options: &ProxyOptions) -> anyhow::Result<()> {
     if max_connection_count < options.max_connections as usize {
         eprintln!("the limit of {file_limit} open files allows only {max_connection_count} connections");
     }
-    let client_buffer_bytes = options.thread_memory as usize * options.threads.get();
+    let thread_count = options.get_thread_count(memory_limit_bytes);
+    let client_buffer_bytes = options.thread_memory as usize * thread_count;
     let settings = ProxySettings {
         endpoint: Endpoint {
             max_connections: max_connection_count,
@@ -190,7 +212,7 @@ pub fn run_proxy(options: &ProxyOptions) -> anyhow::Result<()> {
     };
     let (listener, metrics) = (bind_listener(settings.frontend.address)?, SharedMetrics::new());
     let mut senders = Vec::new();
-    for thread_index in 0..options.threads.get() {
+    for thread_index in 0..thread_count {
         let (sender, receiver) = mpsc::channel(MESSAGE_QUEUE_LENGTH);
         let (runtime, settings) = (Builder::new_current_thread().enable_all().build()?, settings.clone());
         let metrics = ThreadMetrics::new(options.metrics_listen.is_some().then(|| metrics.clone()));
@@ -414,5 +436,17 @@ fn fetch_reply(
             Reply::Error(message) => Err(String::from_utf8_lossy(&message).into_owned().into()),
             reply => Ok(reply),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn default_thread_count_follows_the_cores_and_the_memory_limit() {
+        let thread_counts = [(1, None), (3, None), (64, None), (64, Some(1 << 30)), (64, Some(256 << 20))]
+            .map(|(core_count, limit_bytes)| compute_thread_count(core_count, 256 << 20, limit_bytes));
+        assert_eq!(thread_counts, [1, 3, 4, 3, 1]);
     }
 }

@@ -2,6 +2,7 @@
 
 use std::mem::take;
 use std::rc::Rc;
+use std::sync::LazyLock;
 use std::task::{Context, Poll};
 
 use rushkv_admission::OVERLOADED_REPLY;
@@ -21,8 +22,10 @@ use super::socket::Output;
 
 pub const PIPELINE_TIMEOUT_REASON: &str = "its pipeline has lasted too long (see --reply-timeout)";
 const MIN_BACKLOG_STEP_COUNT: usize = 256;
-/// The most shed commands that one step stands for. Their replies take memory only once it is the oldest.
-const MAX_SHED_RUN_LENGTH: u32 = 1024;
+/// The most shed commands that one step stands for.
+pub const MAX_SHED_RUN_LENGTH: usize = 1024;
+/// The replies to such a run.
+static SHED_REPLIES: LazyLock<Vec<u8>> = LazyLock::new(|| OVERLOADED_REPLY.repeat(MAX_SHED_RUN_LENGTH));
 
 /// The calls of other connections that may pass those of one with an excess demand, in the queue of a server.
 const EXCESS_PASSING_CALL_COUNT: usize = 4096;
@@ -34,7 +37,7 @@ enum Purpose {
     /// It is one of several, which the plan of the last one merges.
     Part(Option<Box<MergePlan>>),
     /// It stands for this many consecutive commands that have been shed.
-    Shed(u32),
+    Shed(usize),
 }
 
 /// Requests in the order of their arrival.
@@ -146,13 +149,13 @@ impl Requests {
         self.pipeline.push_step(slot, command.is_write(), frame, (Purpose::Reply, timing));
     }
 
-    /// Adds a command that gets [`OVERLOADED_REPLY`].
-    pub fn push_shed_command(&mut self) {
+    /// Adds `count` commands that get [`OVERLOADED_REPLY`], at most [`MAX_SHED_RUN_LENGTH`].
+    pub fn push_shed_commands(&mut self, count: usize) {
         match self.pipeline.get_last_token() {
-            Some((Purpose::Shed(count @ ..MAX_SHED_RUN_LENGTH), _)) => *count += 1,
+            Some((Purpose::Shed(length), _)) if *length + count <= MAX_SHED_RUN_LENGTH => *length += count,
             _ => {
                 self.shed_step_count += 1;
-                self.pipeline.push_reply(&[], (Purpose::Shed(1), None));
+                self.pipeline.push_reply(&[], (Purpose::Shed(count), None));
             }
         }
     }
@@ -247,8 +250,8 @@ impl Requests {
                 }
                 (&mut Purpose::Shed(count), _) => {
                     self.shed_step_count -= 1;
-                    self.metrics.count_shed_commands(count.into());
-                    output.adopt_reply(OVERLOADED_REPLY.repeat(count as usize));
+                    self.metrics.count_shed_commands(count as u64);
+                    output.push_constant_reply(&SHED_REPLIES[..count * OVERLOADED_REPLY.len()]);
                 }
                 (Purpose::Part(plan), result) => {
                     self.part_results

@@ -23,7 +23,7 @@ use super::keyspace::Keyspace;
 use super::metrics::ThreadMetrics;
 use super::multi_key::SplitRequest;
 use super::pubsub::Attachment;
-use super::requests::{PIPELINE_TIMEOUT_REASON, Requests};
+use super::requests::{MAX_SHED_RUN_LENGTH, PIPELINE_TIMEOUT_REASON, Requests};
 use super::scripts::{declare_first_key, expand_script, may_script_publish};
 use super::transactions::{is_exclusive_transaction, summarize_transaction};
 use super::watches::WatchSession;
@@ -115,14 +115,21 @@ impl Session {
         })
     }
 
-    /// Refuses the request in `frame`, which has waited too long under overload, unless it must run. Returns whether it did.
-    pub fn shed_request(&mut self, frame: &[u8]) -> bool {
-        let is_shed = resolve_command(&split_arguments(frame)).is_ok_and(rushkv_server::is_sheddable);
-        if is_shed {
-            self.state.record_refusal();
-            self.requests.push_shed_command();
+    /// Refuses the commands that start in the first `max_bytes` of `input`, up to one that must run. They have waited too long under
+    /// overload. Returns their number and their size.
+    pub fn shed_commands(&mut self, input: &[u8], max_bytes: usize) -> (usize, usize) {
+        let (mut count, mut offset) = (0, 0);
+        while offset < max_bytes
+            && count < MAX_SHED_RUN_LENGTH
+            && let Some((_, length)) = rushkv_server::find_sheddable_command(&input[offset..])
+        {
+            (count, offset) = (count + 1, offset + length);
         }
-        is_shed
+        if count > 0 {
+            self.state.record_refusal();
+            self.requests.push_shed_commands(count);
+        }
+        (count, offset)
     }
 
     /// Adds the request in `frame` to the pipeline, unless it is exclusive.

@@ -1,8 +1,9 @@
 //! The byte stream of one client, and its buffers. An idle connection holds none.
 
+use std::borrow::Cow;
 use std::cell::RefCell;
 use std::collections::VecDeque;
-use std::io::{self, ErrorKind};
+use std::io::{self, ErrorKind, IoSlice};
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
@@ -14,8 +15,11 @@ use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, ReadBuf};
 use super::tcp_state::TcpState;
 use super::unwritten_pops::UnwrittenPops;
 
-/// The most bytes of one read, and the size from which a reply is not copied.
+/// The most bytes of one read, and of a chunk of copied replies.
 pub const CHUNK_BYTES: usize = 64 << 10;
+/// A reply of this size is not copied.
+const MIN_ADOPTED_BYTES: usize = 4 << 10;
+const MAX_CHUNKS_PER_WRITE: usize = 32;
 /// Closing a socket with unread input resets it, which can destroy the last replies. Input is therefore discarded
 /// until the client closes too, for at most this long.
 const LINGER_TIMEOUT: Duration = Duration::from_secs(2);
@@ -26,7 +30,10 @@ thread_local! {
 }
 
 enum Chunk {
+    /// Copies of small replies.
     Owned(Vec<u8>),
+    /// A reply that has not been copied.
+    Whole(Cow<'static, [u8]>),
     /// A message that other connections send too, and the part of its size that they are charged.
     Shared(Arc<Vec<u8>>, usize),
 }
@@ -37,6 +44,7 @@ impl std::ops::Deref for Chunk {
     fn deref(&self) -> &[u8] {
         match self {
             Self::Owned(bytes) => bytes,
+            Self::Whole(bytes) => bytes,
             Self::Shared(bytes, _) => bytes,
         }
     }
@@ -82,11 +90,49 @@ impl Output {
     }
 
     pub fn adopt_reply(&mut self, reply: Vec<u8>) {
-        if reply.len() < CHUNK_BYTES {
+        self.push_reply(reply.into());
+    }
+
+    pub fn push_constant_reply(&mut self, reply: &'static [u8]) {
+        self.push_reply(reply.into());
+    }
+
+    #[inline]
+    fn push_reply(&mut self, reply: Cow<'static, [u8]>) {
+        if reply.len() < MIN_ADOPTED_BYTES {
             return self.copy_reply(&reply);
         }
         self.byte_count += reply.len();
-        self.chunks.push_back(Chunk::Owned(reply));
+        self.chunks.push_back(Chunk::Whole(reply));
+    }
+
+    /// Writes the first chunks to `stream` with one system call.
+    fn poll_write(
+        &self,
+        stream: Pin<&mut impl AsyncWrite>,
+        context: &mut Context<'_>,
+    ) -> Poll<io::Result<usize>> {
+        let first_bytes = &self.chunks[0][self.offset..];
+        if self.chunks.len() == 1 {
+            return stream.poll_write(context, first_bytes);
+        }
+        let mut slices = [IoSlice::new(first_bytes); MAX_CHUNKS_PER_WRITE];
+        slices.iter_mut().zip(&self.chunks).skip(1).for_each(|(slice, chunk)| *slice = IoSlice::new(chunk));
+        stream.poll_write_vectored(context, &slices[..self.chunks.len().min(MAX_CHUNKS_PER_WRITE)])
+    }
+
+    /// Removes the first `byte_count` unsent bytes.
+    fn consume_bytes(&mut self, byte_count: usize) {
+        self.offset += byte_count;
+        self.unwritten_pops.record_output(self.removed_bytes + self.offset as u64);
+        while let Some(chunk) = self.chunks.pop_front_if(|chunk| chunk.len() <= self.offset) {
+            self.offset -= chunk.len();
+            self.byte_count -= chunk.len();
+            self.removed_bytes += chunk.len() as u64;
+            if let Chunk::Shared(_, uncharged_bytes) = chunk {
+                self.uncharged_bytes -= uncharged_bytes;
+            }
+        }
     }
 }
 
@@ -159,22 +205,14 @@ impl<Stream: AsyncRead + AsyncWrite + Unpin> Socket<Stream> {
     /// Sends as much output as the client accepts. It is ready if any was sent, or the client has stopped reading.
     pub fn poll_output(&mut self, context: &mut Context<'_>) -> Poll<io::Result<()>> {
         let (output, mut has_progress) = (&mut self.output, false);
-        while let Some(chunk) = output.chunks.front()
-            && let Poll::Ready(size) =
-                Pin::new(&mut self.stream).poll_write(context, &chunk[output.offset..])?
+        while !output.chunks.is_empty()
+            && let Poll::Ready(size) = output.poll_write(Pin::new(&mut self.stream), context)?
         {
             if size == 0 {
                 return Poll::Ready(Err(ErrorKind::WriteZero.into()));
             }
-            (output.offset, has_progress, self.needs_flush) = (output.offset + size, true, true);
-            output.unwritten_pops.record_output(output.removed_bytes + output.offset as u64);
-            if output.offset == chunk.len() {
-                output.removed_bytes += chunk.len() as u64;
-                output.byte_count -= std::mem::take(&mut output.offset);
-                if let Some(Chunk::Shared(_, uncharged_bytes)) = output.chunks.pop_front() {
-                    output.uncharged_bytes -= uncharged_bytes;
-                }
-            }
+            (has_progress, self.needs_flush) = (true, true);
+            output.consume_bytes(size);
         }
         if self.needs_flush && output.chunks.is_empty() {
             self.needs_flush = Pin::new(&mut self.stream).poll_flush(context)?.is_pending();
@@ -251,5 +289,38 @@ impl<Stream: AsyncRead + AsyncWrite + Unpin> Socket<Stream> {
             Ok(())
         };
         tokio::time::timeout(LINGER_TIMEOUT, discard_input).await?
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::io::AsyncReadExt;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn partial_writes_keep_the_order_and_the_charge_of_all_kinds_of_chunks() {
+        let (mut client, stream) = tokio::io::duplex(7_001);
+        let (mut socket, mut expected_bytes) = (Socket::new(stream, TcpState::default()), Vec::new());
+        for index in 0..200 {
+            let reply = vec![index; 1 + usize::from(index) * 97];
+            expected_bytes.extend_from_slice(&reply);
+            match index % 3 {
+                0 => socket.output.copy_reply(&reply),
+                1 => socket.output.adopt_reply(reply),
+                _ => socket.output.share_bytes(Arc::new(reply), 1),
+            }
+        }
+        let mut bytes = vec![0; expected_bytes.len()];
+        let write_output = std::future::poll_fn(|context| {
+            _ = socket.poll_output(context)?;
+            if socket.is_write_blocked { Poll::Pending } else { Poll::Ready(io::Result::Ok(())) }
+        });
+        tokio::try_join!(write_output, client.read_exact(&mut bytes)).unwrap();
+        assert!(bytes == expected_bytes);
+        assert_eq!(
+            (socket.output.get_memory_bytes(), socket.output.get_end_offset()),
+            (0, bytes.len() as u64)
+        );
     }
 }

@@ -83,7 +83,7 @@ fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Dev(options) => dev::run_dev(&options),
         Command::Server(options) => node::server::run_server(&options),
         Command::Manager(options) => node::manager::run_manager(&options),
-        Command::Proxy(options) => rushkv_proxy::run_proxy(&options),
+        Command::Proxy(options) => rushkv_proxy::run_proxy(&options, node::machine::read_memory_limit()),
         Command::Admin(arguments) => rushkv_admin::run_admin(arguments, open_scratch_engine),
         Command::Changes(options) => changes::run_changes(&options),
         Command::Standby(arguments) => standby::run_standby(&arguments),

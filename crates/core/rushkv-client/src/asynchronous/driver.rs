@@ -18,7 +18,9 @@ use super::client::{BatchSender, RawResponse};
 use super::config::{ClientConfig, create_crypto_provider};
 use crate::{BatchId, CallError, CallResult, ClientCore, ClientSettings, Transport};
 
-const READ_BUFFER_BYTES: usize = 32 << 10;
+/// The bounds of the read buffer of a connection, which doubles whenever a read fills it.
+const MIN_READ_BUFFER_BYTES: usize = 32 << 10;
+const MAX_READ_BUFFER_BYTES: usize = 256 << 10;
 const MAX_CHUNK_BYTES: usize = 256 << 10;
 const MAX_QUEUED_CHUNKS: usize = 2;
 
@@ -126,11 +128,14 @@ impl Driver {
         self.config.discover_cluster().await?;
         let (mut reader, mut writer) = tokio::io::split(self.config.open_stream(address).await?);
         let read_replies = async {
-            let mut buffer = vec![0; READ_BUFFER_BYTES];
+            let mut buffer = vec![0; MIN_READ_BUFFER_BYTES];
             while let size @ 1.. = reader.read(&mut buffer).await? {
                 self.update_core(|core, now| {
                     core.handle_data(now, connection, &buffer[..size], &mut send_response)
                 });
+                if size == buffer.len() {
+                    buffer.resize(MAX_READ_BUFFER_BYTES.min(2 * size), 0);
+                }
             }
             Ok(())
         };

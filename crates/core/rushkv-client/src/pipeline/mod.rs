@@ -35,6 +35,10 @@ use crate::{CallError, Request};
 /// The bounds of a batch's share of the allowance, which it reserves even if it expects smaller replies.
 const MIN_SHARE_BYTES: usize = 256;
 const MAX_SHARE_BYTES: usize = 16 << 10;
+/// The shares of a pipeline add up to at most this, unless each would be below [`SMALL_SHARE_BYTES`]. Those of hundreds of short
+/// pipelines would otherwise fill a proxy's budget.
+const TOTAL_SHARE_BYTES: usize = 64 << 10;
+const SMALL_SHARE_BYTES: usize = 2 << 10;
 /// The size of the send window, in steps. It bounds the calls in flight, and the steps that finish per round trip.
 const SEND_WINDOW_STEP_COUNT: u64 = 8192;
 /// The same while the caller has further steps ready, which would join the batches that wait.
@@ -178,7 +182,9 @@ impl<Token> Pipeline<Token> {
         allowance: ReplyAllowance,
         mut submit: impl FnMut(Request<'_>, BatchId) -> Option<Envelope>,
     ) -> bool {
-        let share_bytes = (allowance.total_bytes / (2 * self.get_step_count().max(1)))
+        let step_count = self.get_step_count().max(1);
+        let share_bytes = (allowance.total_bytes / (2 * step_count))
+            .min(SMALL_SHARE_BYTES.max(TOTAL_SHARE_BYTES / step_count))
             .clamp(MIN_SHARE_BYTES, MAX_SHARE_BYTES);
         let step_reply_bytes = add_headroom(self.reservations.expected_reply_bytes);
         // The replies of later steps would use up the allowance, and the older ones could then only run one by one.

@@ -17,6 +17,7 @@ const READ_BATCH_LIMITS: (usize, usize) = (1024, 2 << 20);
 /// A batch of several steps stays below the size at which clients and servers let other calls pass it.
 const MAX_BATCH_BYTES: usize = 128 << 10;
 const MAX_SENT_BATCH_COUNT: u8 = 32;
+const MAX_CHEAP_REPLY_BYTES: usize = 64 << 10;
 
 /// Pairs a result with its batch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -185,7 +186,9 @@ impl SlotQueue {
             }
         };
         let expected_bytes = &mut reservations.expected_reply_bytes;
-        *expected_bytes = largest_bytes.max(*expected_bytes - *expected_bytes / 8);
+        // A reservation that is too small costs a round trip, so a size that is cheap to reserve decays slowly.
+        let divisor = if *expected_bytes > MAX_CHEAP_REPLY_BYTES { 8 } else { 128 };
+        *expected_bytes = largest_bytes.max(*expected_bytes - expected_bytes.div_ceil(divisor));
         if executed_count == batch.step_count {
             self.max_step_count =
                 (self.max_step_count + self.max_step_count / 32 + 1).min(READ_BATCH_LIMITS.0 as u32);

@@ -9,21 +9,27 @@
 
 use std::cmp::Reverse;
 
-use rushkv_admission::tuning::{CONCURRENCY_PERIOD, DEMAND_GROWTH, LOAD_REPORT_LIFETIME};
-use rushkv_admission::{Capacity, ConcurrencyLimit, OverloadDetector};
+use rushkv_admission::tuning::{
+    CONCURRENCY_PERIOD, DEMAND_GROWTH, LOAD_REPORT_LIFETIME, MIN_WINDOW_DURATION, SHEDDING_TIMEOUT,
+};
+use rushkv_admission::{Capacity, ConcurrencyLimit, OverloadDetector, RecentCount};
 use rushkv_types::{Duration, Instant};
 
 use super::{CallResult, ClientCore, ServerIndex};
 use crate::Cause;
 
-/// The interval at which the growth of a server's backlog is compared with that of all calls.
-const SAMPLE_INTERVAL: Duration = Duration::from_millis(40);
+/// The bounds of the interval at which the growth of a server's backlog is compared with that of all calls. Between them, it ends once
+/// the backlog has changed by [`MIN_SURGE_CALL_COUNT`], because the fluctuation of the other calls would hide a smaller change.
+const MIN_SAMPLE_INTERVAL: Duration = Duration::from_millis(40);
+const MAX_SAMPLE_INTERVAL: Duration = Duration::from_millis(500);
 /// The growth of fewer unfinished calls for one server may be random.
 const MIN_SURGE_CALL_COUNT: u64 = 128;
 
 /// The reasons for which a growing backlog may be shed.
 #[derive(Clone, Copy)]
 pub(super) struct SheddingReasons {
+    has_queue: bool,
+    is_caller_bounded: bool,
     is_surge: bool,
     /// Whether the next call has used two thirds of its timeout.
     is_near_timeout: bool,
@@ -45,6 +51,8 @@ pub(super) struct ServerLoad {
     /// The latest report that has not lowered `limit`.
     unused_report_at: Option<Instant>,
     pub limit: ConcurrencyLimit,
+    reply_count: u64,
+    recent_replies: RecentCount,
     pub detector: OverloadDetector,
     /// Whether `detector` was shedding at the latest tick.
     pub is_shedding: bool,
@@ -63,21 +71,34 @@ impl ServerLoad {
         self.unused_report_at = Some(now);
     }
 
+    /// Returns whether the server has recently reported a backlog.
+    pub fn has_report(&self) -> bool {
+        self.report.is_some()
+    }
+
     /// Returns whether the server has a backlog although it works at its usual rate. The other members then probably have one too.
     #[inline]
     pub fn is_saturated(&self) -> bool {
         matches!(self.report, Some((_, Capacity::Normal)))
     }
 
-    /// Returns the limit of a window that holds `call_count` calls.
+    #[inline]
+    pub fn record_reply(&mut self) {
+        self.reply_count += 1;
+        self.detector.record_service(1);
+    }
+
+    /// Returns the limit of a window that holds `call_count` calls. Reports continue for a round trip after the backlog has ended, so they
+    /// alone would shrink it far below the server's rate.
     #[inline]
     pub fn update_limit(&mut self, call_count: u64, now: Instant) -> u64 {
         let detect_congestion =
             || self.unused_report_at.take().is_some_and(|time| now - time < LOAD_REPORT_LIFETIME);
-        self.limit.update_limit(call_count as usize, now, detect_congestion) as u64
+        let min_count = self.recent_replies.update_count(self.reply_count, MIN_WINDOW_DURATION, now);
+        self.limit.update_limit(call_count as usize, min_count, now, detect_congestion) as u64
     }
 
-    /// Decides whether to shed, given the unfinished calls for this server and for all.
+    /// Decides whether to shed, given the unfinished calls for this server and for all. The latter include all that have been shed.
     pub fn update_state(
         &mut self,
         server_count: u64,
@@ -85,18 +106,21 @@ impl ServerLoad {
         reasons: SheddingReasons,
         now: Instant,
     ) {
-        self.report.take_if(|(time, _)| now - *time >= LOAD_REPORT_LIFETIME);
+        // Once the window has moved the backlog into the client, the server reports one only when the window has grown again.
+        let lifetime = if reasons.has_queue { SHEDDING_TIMEOUT } else { LOAD_REPORT_LIFETIME };
+        self.report.take_if(|(time, _)| now - *time >= lifetime);
         let (sample, [older, newer]) = (Sample { taken_at: now, server_count, client_count }, self.samples);
         if self.report.is_some() {
             // A caller with a fixed concurrency may shift its calls to a slow server, but does not add any.
             let has_added_calls =
                 2 * client_count + older.server_count > 2 * older.client_count + server_count;
             self.detector.update_state(
-                has_added_calls,
+                has_added_calls && !reasons.is_caller_bounded,
                 (!reasons.is_near_timeout).then_some(&DEMAND_GROWTH),
                 now,
             );
-            if now - newer.taken_at >= SAMPLE_INTERVAL {
+            let has_changed = server_count.abs_diff(newer.server_count) >= MIN_SURGE_CALL_COUNT;
+            if now - newer.taken_at >= if has_changed { MIN_SAMPLE_INTERVAL } else { MAX_SAMPLE_INTERVAL } {
                 self.samples = [newer, sample];
             }
         } else {
@@ -120,6 +144,8 @@ impl<Token> ClientCore<Token> {
         let next_call = link.queue.peek().and_then(|&Reverse((_, tag))| self.calls.find_call(tag));
         let age = next_call.map_or(Duration::ZERO, |index| self.get_call_age(index, now));
         SheddingReasons {
+            is_caller_bounded: self.caller_bound.is_bounded(),
+            has_queue: next_call.is_some(),
             is_surge: link.demand.is_surge() && link.get_backlog_count() >= MIN_SURGE_CALL_COUNT,
             is_near_timeout: age >= self.settings.call_timeout / 3 * 2,
         }
@@ -167,6 +193,7 @@ impl<Token> ClientCore<Token> {
             }
             let load = &mut self.links[server as usize].load;
             load.detector.record_refusal(now);
+            load.limit.record_overload(now);
             load.shed_count += 1;
             self.counters.shed_count += 1 + self.calls.count_sharing_reads(index) as u64;
             self.fail_call(index, Cause::Overloaded, complete);

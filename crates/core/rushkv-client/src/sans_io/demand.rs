@@ -83,14 +83,15 @@ impl<Token> ClientCore<Token> {
         }
         schedule.updated_at = now;
         schedule.update_count += u64::from(self.partitions.iter().any(|state| state.demand.call_count > 0));
-        // The load of a new client counts as a surge for about 3 s.
-        let divisor = (schedule.update_count + 1).min(AVERAGED_INTERVAL_COUNT);
+        // The load of a new client counts as a surge until its first whole interval. The one before may have been mostly idle.
+        let divisor = schedule.update_count.saturating_sub(1).clamp(1, AVERAGED_INTERVAL_COUNT);
         for state in &mut self.partitions {
             let rate =
                 std::mem::take(&mut state.demand.call_count) * RATE_UNIT_MS / duration.as_millis() as u64;
-            // A rate that is being shed never becomes the usual one.
-            if let Some(link) =
-                self.links.get_mut(state.server as usize).filter(|link| !link.load.is_shedding)
+            // A rate that the server does not keep up with never becomes the usual one.
+            if let Some(link) = self.links.get_mut(state.server as usize)
+                && !link.load.is_shedding
+                && (link.queue.is_empty() || !link.load.has_report())
             {
                 let usual_rate = (state.demand.usual_rate * (divisor - 1) + rate) / divisor;
                 link.demand.usual_rate = link.demand.usual_rate - state.demand.usual_rate + usual_rate;

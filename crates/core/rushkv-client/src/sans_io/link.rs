@@ -18,6 +18,8 @@ use crate::{CLUSTER_COMMAND, ClientSettings};
 const MAX_OUTPUT_BYTES: usize = 256 << 10;
 /// Output of this size gains nothing from further batching.
 const FULL_BATCH_BYTES: usize = 4 << 10;
+/// The same for this many queued calls, which are not encoded until the flush.
+const FULL_BATCH_CALL_COUNT: usize = 32;
 /// A monitored server that has been silent for this long gets a ping.
 pub(super) const SILENCE_BEFORE_PING: Duration = Duration::from_millis(100);
 /// A subscribed server gets a ping at least this often, which keeps the cluster time estimate fresh.
@@ -239,7 +241,7 @@ impl Link {
 
     /// Returns the time until which the output should wait for more calls.
     pub fn get_flush_time(&self) -> Instant {
-        if self.output.len() >= FULL_BATCH_BYTES {
+        if self.output.len() >= FULL_BATCH_BYTES || self.queue.len() >= FULL_BATCH_CALL_COUNT {
             Instant::ZERO
         } else {
             self.pacer.get_flush_time(self.sent_count)

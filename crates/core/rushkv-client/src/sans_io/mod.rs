@@ -32,6 +32,7 @@
 
 mod abandonment;
 mod admission;
+mod caller_bound;
 mod calls;
 mod demand;
 mod fences;
@@ -63,6 +64,7 @@ use rushkv_types::{
 };
 
 pub use self::abandonment::WriteId;
+use self::caller_bound::CallerBound;
 use self::calls::{CallIndex, CallState, CallTable, LARGE_CALL_BYTES, Owner, Phase};
 use self::demand::{DemandSchedule, PartitionDemand};
 use self::fences::Fences;
@@ -233,6 +235,7 @@ pub struct ClientCore<Token> {
     longest_queue: (Duration, Instant),
     /// The most unfinished calls since the last tick. That of a caller with a fixed concurrency is constant.
     peak_call_count: usize,
+    caller_bound: CallerBound,
     is_rate_limited: bool,
     server_indexes: BTreeMap<Address, ServerIndex>,
     /// The servers that count as route sources, oldest first.
@@ -280,6 +283,7 @@ impl<Token> ClientCore<Token> {
             links: Vec::new(),
             longest_queue: Default::default(),
             peak_call_count: 0,
+            caller_bound: CallerBound::default(),
             is_rate_limited: false,
             server_indexes: BTreeMap::new(),
             subscriptions: Vec::new(),
@@ -334,6 +338,7 @@ impl<Token> ClientCore<Token> {
         {
             return Err((token, CallError::NotApplied(Cause::QueueFull)));
         }
+        self.caller_bound.record_submission(self.get_call_count() + 1, now);
         let reply_timeout = (self.settings.reply_timeout)
             .and_then(|timeout| request.reply_timeout.or(request.is_write.then_some(timeout)))
             .filter(|&timeout| timeout < Duration::MAX);

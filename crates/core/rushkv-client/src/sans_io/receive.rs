@@ -33,13 +33,7 @@ impl<Token> ClientCore<Token> {
     ) {
         let Some(server) = self.find_server(connection) else { return };
         let mut buffer = std::mem::take(&mut self.links[server as usize].input);
-        let result = if buffer.is_empty() {
-            self.consume_input(now, server, bytes, complete).map(|size| buffer.extend(&bytes[size..]))
-        } else {
-            buffer.extend_from_slice(bytes);
-            self.consume_input(now, server, &buffer, complete).map(|size| drop(buffer.drain(..size)))
-        };
-        match result {
+        match self.consume_joined_input(now, server, &mut buffer, bytes, complete) {
             Ok(()) => {
                 if buffer.is_empty() {
                     buffer.shrink_to(RETAINED_INPUT_BYTES);
@@ -86,6 +80,29 @@ impl<Token> ClientCore<Token> {
         let link = self.links.get(server as usize)?;
         (link.state != LinkState::Disconnected && link.get_connection_id(server) == connection)
             .then_some(server)
+    }
+
+    /// Processes `buffer` followed by `bytes`, and leaves the incomplete last frame in `buffer`. Only frames that span reads are copied.
+    fn consume_joined_input(
+        &mut self,
+        now: Instant,
+        server: ServerIndex,
+        buffer: &mut Vec<u8>,
+        mut bytes: &[u8],
+        complete: &mut impl FnMut(Token, CallResult<'_>),
+    ) -> Result<(), String> {
+        if !buffer.is_empty() {
+            let is_framed = self.links[server as usize].state == LinkState::Ready;
+            let frame_bytes = native::peek_frame_size(buffer).filter(|_| is_framed).unwrap_or(usize::MAX);
+            buffer.extend_from_slice(
+                bytes.split_off(..bytes.len().min(frame_bytes - buffer.len())).unwrap_or_default(),
+            );
+            let size = self.consume_input(now, server, buffer, complete)?;
+            buffer.drain(..size);
+        }
+        let size = self.consume_input(now, server, bytes, complete)?;
+        buffer.extend_from_slice(&bytes[size..]);
+        Ok(())
     }
 
     /// Processes the complete lines and frames in `input`, and returns their total size.
@@ -269,7 +286,7 @@ impl<Token> ClientCore<Token> {
         }
         let link = &mut self.links[server as usize];
         link.window.record_reply(now);
-        link.load.detector.record_service(1);
+        link.load.record_reply();
         self.complete_call(index, Ok(CallReply { bytes: reply, version: version.0, server }), complete);
     }
 

@@ -149,7 +149,12 @@ impl<Token> ClientCore<Token> {
             }
             let reasons = self.find_shedding_reasons(server, now);
             let link = &mut self.links[server as usize];
-            link.load.update_state(link.get_backlog_count(), peak_call_count as u64, reasons, now);
+            link.load.update_state(
+                link.get_backlog_count(),
+                peak_call_count as u64 + self.counters.shed_count,
+                reasons,
+                now,
+            );
             if link.load.shed_count > 0 {
                 rushkv_resp::native::write_shed(&mut link.output, std::mem::take(&mut link.load.shed_count));
             }

@@ -79,6 +79,69 @@ fn lasting_loss_of_capacity_is_shed_before_a_call_times_out() {
 }
 
 #[test]
+fn reports_do_not_shrink_the_window_below_the_rate_of_the_replies() {
+    let mut cluster = Cluster::start_connected();
+    (cluster.servers[1].delay_ms, cluster.servers[1].always_reports_load) = (8, true);
+    send_writes(&mut cluster, &[1; 20], 1_000);
+    assert!(cluster.client.get_call_count() < 400, "{} calls wait", cluster.client.get_call_count());
+    assert_eq!(collect_errors(cluster).len(), 0);
+}
+
+#[test]
+fn pacing_does_not_delay_a_full_batch_of_queued_calls() {
+    let mut cluster = Cluster::start_connected();
+    cluster.servers.iter_mut().for_each(|server| server.delay_ms = 40);
+    for _ in 0..100 {
+        cluster.submit_call(1, false);
+        cluster.advance_time(50);
+    }
+    cluster.servers.iter_mut().for_each(|server| server.delay_ms = 0);
+    cluster.advance_time(100);
+    // One call stays in flight. The window takes several round trips to send the others.
+    cluster.move_primary(3, 1);
+    cluster.servers[1].held_partition = Some(3);
+    cluster.submit_call(3, true);
+    (0..5_000).for_each(|_| _ = cluster.submit_call(1, true));
+    cluster.advance_time(30);
+    assert_eq!(cluster.client.get_call_count(), 1);
+}
+
+/// One of hundreds of clients gets a small share of a hot server, in rounds, beside a fluctuating number of calls for other servers.
+#[test]
+fn surge_of_one_of_many_clients_at_a_hot_server_is_shed() {
+    for seed in 0..8 {
+        let (mut cluster, mut random) = (Cluster::start_connected(), Random::new(seed));
+        (cluster.servers[1].is_slow, cluster.servers[1].reports_load) = (true, true);
+        cluster.servers[2].delay_ms = 100;
+        for time_ms in 0..3_000 {
+            cluster.servers[1].is_frozen = time_ms % 80 >= 12;
+            let mut partitions = vec![2; if random.draw_chance(1, 10) { 10 } else { 0 }];
+            partitions.extend(random.draw_chance(2, 5).then_some(1));
+            send_writes(&mut cluster, &partitions, 1);
+        }
+        let shed_count = cluster.client.get_counters().shed_count;
+        assert!(shed_count > 300, "seed {seed}: {shed_count} of about 750 excess calls were shed");
+    }
+}
+
+#[test]
+fn bulk_load_that_resumes_after_pauses_is_not_shed() {
+    let mut cluster = Cluster::start_connected();
+    (cluster.servers[1].is_slow, cluster.servers[1].reports_load) = (true, true);
+    for time_ms in 0..6_000 {
+        // The first calls fill the bound at once. After a pause, the caller needs some time for that.
+        let max_count = match time_ms % 2_000 {
+            _ if time_ms == 0 => 1_000,
+            ..1_200 => 4,
+            _ => 0,
+        };
+        let call_count = max_count.min(1_000 - cluster.client.get_call_count());
+        send_writes(&mut cluster, &vec![1; call_count], 1);
+    }
+    assert_eq!(collect_errors(cluster).len(), 0);
+}
+
+#[test]
 fn replaced_subscriptions_end() {
     let mut cluster = Cluster::start_connected();
     cluster.servers[3].held_partition = Some(3);

@@ -37,6 +37,8 @@ pub struct Server {
     pub is_slow: bool,
     /// It sends a `Load` frame whenever frames remain unread.
     pub reports_load: bool,
+    /// It sends one in every millisecond, like a server whose turns are long.
+    pub always_reports_load: bool,
     /// It executes the frames of one millisecond in reverse order.
     pub reverses_frames: bool,
     pub clock_offset_ms: i64,
@@ -271,7 +273,8 @@ impl Cluster {
             frames.push(frame);
             offset += size;
         }
-        if self.servers[server_index].reports_load && connection.is_native && offset < connection.input.len()
+        let Server { reports_load, always_reports_load, .. } = self.servers[server_index];
+        if connection.is_native && (always_reports_load || (reports_load && offset < connection.input.len()))
         {
             native::write_load(&mut output, native::Load { has_backlog: true, ..Default::default() });
         }

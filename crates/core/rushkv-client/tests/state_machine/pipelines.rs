@@ -289,6 +289,14 @@ fn replies_of_later_steps_leave_memory_for_the_oldest_step_of_each_slot() {
 }
 
 #[test]
+fn short_pipeline_of_small_replies_reserves_little_memory() {
+    let mut pipeline = Pipeline::default();
+    (0..40).for_each(|slot| pipeline.push_step(slot, false, b"x", ()));
+    assert_eq!(collect_batches(&mut pipeline, 8 << 20).len(), 40);
+    assert_eq!(pipeline.get_reply_bytes(), 80 << 10);
+}
+
+#[test]
 fn random_faults_keep_each_slot_in_order_and_exactly_once() {
     let (mut chained_batch_count, mut uncertain_count, mut success_count, mut step_count) = (0, 0, 0, 0);
     for seed in 0..100_u64 {

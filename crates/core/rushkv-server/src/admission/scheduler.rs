@@ -6,7 +6,10 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
 
-use rushkv_admission::tuning::{LOAD_REPORT_INTERVAL, STORAGE_BACKLOG_CALL_COUNT, THROTTLE_RESOLUTION};
+use rushkv_admission::tuning::{
+    LOAD_REPORT_INTERVAL, MAX_QUEUE_DELAY, STANDING_TURN_COUNT, STORAGE_BACKLOG_CALL_COUNT,
+    THROTTLE_RESOLUTION,
+};
 use rushkv_admission::{Capacity, Contention, FairQueue, InputQueue, ServiceRate, VirtualTime};
 use rushkv_resp::native::{self, Load};
 use rushkv_types::driver::{ConnectionId, Host};
@@ -22,7 +25,7 @@ const REPLY_BYTES_PER_ROUND: usize = 64 << 10;
 const REQUEST_COST_BYTES: usize = 256;
 /// The factor for the cost of the connections with an excess demand, which together get a seventh as much as their user's others.
 const EXCESS_COST_FACTOR: usize = 7;
-/// The factor for the size of the rounds of a connection that sheds, whose replies then need fewer writes.
+/// The factor for the size of the rounds of a RESP connection that sheds, whose replies then need fewer writes.
 const SHEDDING_ROUND_FACTOR: usize = 3;
 /// A connection that waits for the event loop is read at this interval, so that each read returns many requests.
 const READ_INTERVAL: Duration = Duration::from_millis(8);
@@ -51,6 +54,9 @@ pub(crate) struct ConnectionSchedule {
     /// The group in which the connection has joined the [`FairQueue`].
     group_index: usize,
     load_reported_at: Instant,
+    /// Whether a round has executed requests since the last flush, and the number of such turns during the current backlog.
+    was_served: bool,
+    served_turn_count: u32,
     /// Whether the connection has been read since its last flush, and the end of its pause after that.
     was_read: bool,
     next_read_at: Instant,
@@ -72,10 +78,17 @@ impl ConnectionSchedule {
         2 * get_account_index(identity) + usize::from(self.input.is_excess(now))
     }
 
-    /// Returns whether input has waited in the connection or in its socket for a whole [`LOAD_REPORT_INTERVAL`].
+    /// Returns whether input has waited in the connection or in its socket for a whole [`LOAD_REPORT_INTERVAL`], and would not have with
+    /// fewer calls in progress.
     #[inline]
     fn has_standing_backlog(&self, now: Instant) -> bool {
-        self.input.get_backlog_duration(now) >= LOAD_REPORT_INTERVAL
+        let min_duration = match self.served_turn_count {
+            _ if self.position != Position::FairQueue => LOAD_REPORT_INTERVAL,
+            0 => Duration::MAX,
+            1..STANDING_TURN_COUNT => MAX_QUEUE_DELAY,
+            _ => LOAD_REPORT_INTERVAL,
+        };
+        self.input.get_backlog_duration(now) >= min_duration
             || (self.full_read_times).is_some_and(|(first, last)| {
                 last - first >= LOAD_REPORT_INTERVAL && last > self.load_reported_at
             })
@@ -198,6 +211,8 @@ impl Scheduler {
     #[inline]
     pub(crate) fn report_load(&self, connection: &mut Connection, now: Instant) {
         let schedule = &mut connection.schedule;
+        schedule.served_turn_count =
+            schedule.served_turn_count.saturating_add(std::mem::take(&mut schedule.was_served).into());
         let has_backlog = schedule.has_standing_backlog(now)
             || (self.is_storage_busy && connection.parked_count >= STORAGE_BACKLOG_CALL_COUNT);
         if has_backlog
@@ -258,7 +273,11 @@ impl Server {
                 _ if is_throttled => (0, 0),
                 true => (
                     scheduler.queue.get_round_size()
-                        * if schedule.input.is_shedding(self.now) { SHEDDING_ROUND_FACTOR } else { 1 },
+                        * if !connection.is_native && schedule.input.is_shedding(self.now) {
+                            SHEDDING_ROUND_FACTOR
+                        } else {
+                            1
+                        },
                     self.turn.reply_bytes + REPLY_BYTES_PER_ROUND,
                 ),
                 false => (usize::MAX, usize::MAX),
@@ -309,10 +328,14 @@ impl Server {
         }
         match backlog_bytes {
             Some(backlog_bytes) => {
+                schedule.was_served |= byte_count > 0;
                 schedule.input.record_execution(byte_count, scheduler.has_read);
                 schedule.input.record_input(backlog_bytes, self.now);
             }
-            None => schedule.input.end_backlog(),
+            None => {
+                (schedule.was_served, schedule.served_turn_count) = (false, 0);
+                schedule.input.end_backlog();
+            }
         }
     }
 
@@ -399,5 +422,24 @@ impl Server {
         let deadlines =
             throttled_accounts.iter().map(|&index| accounts.0[index].ready_at + THROTTLE_RESOLUTION);
         deadlines.min().unwrap_or(Instant::NEVER)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn wait_for_the_first_round_is_no_standing_backlog() {
+        let mut schedule =
+            ConnectionSchedule { position: Position::FairQueue, ..ConnectionSchedule::default() };
+        schedule.input.record_input(100, Instant::ZERO);
+        for (turn_count, time_ms, expected) in
+            [(0, 500, false), (1, 10, false), (1, 20, true), (2, 4, false), (2, 5, true)]
+        {
+            schedule.served_turn_count = turn_count;
+            let is_standing = schedule.has_standing_backlog(Instant::ZERO + Duration::from_millis(time_ms));
+            assert_eq!(is_standing, expected, "{turn_count} turns in {time_ms} ms");
+        }
     }
 }

@@ -1,8 +1,8 @@
 //! Refuses the RESP commands that have waited too long under overload. That must cost far less than executing them.
 
 use rushkv_admission::OVERLOADED_REPLY;
-use rushkv_commands::{Command, resolve_command};
-use rushkv_resp::{ParsedRequest, RequestParser, split_arguments};
+use rushkv_commands::{CommandSpec, find_command, resolve_command};
+use rushkv_resp::{ParsedRequest, RequestParser, peek_request, split_arguments};
 use rushkv_types::driver::{ConnectionId, Host};
 
 use crate::Server;
@@ -12,10 +12,27 @@ use crate::frontend::input::Caller;
 /// This many shed commands count as one request toward the budget of a turn.
 const COMMANDS_PER_CHARGE: u64 = 64;
 
-/// Returns whether `command` may be refused under overload. The commands behind a `WATCH` or `MULTI` rely on its effect.
+/// Returns the command at the start of `input` and its size, if it is complete and may be refused under overload. The commands behind a
+/// `WATCH` or `MULTI` rely on its effect, so only those that are executed on keys may.
 #[inline]
-pub fn is_sheddable(command: Command<'_>) -> bool {
-    command.spec.is_executable() && !command.get_keys().is_empty()
+pub fn find_sheddable_command(input: &[u8]) -> Option<(&'static CommandSpec, usize)> {
+    if input.first() == Some(&b'*')
+        && let Some(([name, _], length)) = peek_request(input)
+        && let Some(spec) = find_command(name).filter(|spec| spec.is_executable() && spec.starts_with_key())
+    {
+        return Some((spec, length));
+    }
+    resolve_sheddable_command(input)
+}
+
+#[cold]
+fn resolve_sheddable_command(input: &[u8]) -> Option<(&'static CommandSpec, usize)> {
+    let Ok(ParsedRequest::Request { length, frame }) = RequestParser::default().parse_request(input) else {
+        return None;
+    };
+    let arguments = split_arguments(&frame);
+    let command = resolve_command(&arguments).ok()?;
+    (command.spec.is_executable() && !command.get_keys().is_empty()).then_some((command.spec, length))
 }
 
 impl Server {
@@ -40,12 +57,9 @@ impl Server {
         let account = scheduler.accounts.get_account(identity);
         while offset < max_bytes
             && count < COMMANDS_PER_CHARGE
-            && let Ok(ParsedRequest::Request { length, frame }) =
-                RequestParser::default().parse_request(&input[offset..])
-            && let arguments = split_arguments(&frame)
-            && let Some(command) = resolve_command(&arguments).ok().filter(|&command| is_sheddable(command))
+            && let Some((spec, length)) = find_sheddable_command(&input[offset..])
         {
-            account.record_shed_command(command);
+            account.record_shed_command(spec);
             connection.output.push_reply(OVERLOADED_REPLY);
             (offset, count) = (offset + length, count + 1);
         }

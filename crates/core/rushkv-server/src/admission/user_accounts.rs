@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use rushkv_admission::RateLimiter;
-use rushkv_commands::{Command, get_commands};
+use rushkv_commands::{Command, CommandSpec, get_commands};
 use rushkv_metrics::Report;
 use rushkv_types::driver::ConnectionId;
 use rushkv_types::{Duration, Instant};
@@ -54,11 +54,11 @@ impl UserAccount {
     }
 
     #[inline]
-    fn get_usage(&mut self, command: Command<'_>) -> &mut CommandUsage {
+    fn get_usage(&mut self, spec: &CommandSpec) -> &mut CommandUsage {
         if self.commands.is_empty() {
             self.commands = vec![CommandUsage::default(); get_commands().len()];
         }
-        &mut self.commands[command.spec.index]
+        &mut self.commands[spec.index]
     }
 
     /// Records a request of `byte_count` bytes, whose `commands` have run from `started_at` to `now`.
@@ -73,15 +73,15 @@ impl UserAccount {
         let nanoseconds = now.0.saturating_sub(started_at.0);
         let nanoseconds = if commands.len() > 1 { nanoseconds / commands.len() as u64 } else { nanoseconds };
         for &command in commands {
-            let usage = self.get_usage(command);
+            let usage = self.get_usage(command.spec);
             (usage.call_count, usage.nanoseconds) = (usage.call_count + 1, usage.nanoseconds + nanoseconds);
         }
         self.input_bytes += byte_count as u64;
         self.charge_limiters(commands.len(), byte_count, now);
     }
 
-    pub(crate) fn record_shed_command(&mut self, command: Command<'_>) {
-        self.get_usage(command).shed_count += 1;
+    pub(crate) fn record_shed_command(&mut self, spec: &CommandSpec) {
+        self.get_usage(spec).shed_count += 1;
     }
 
     #[inline]

@@ -36,9 +36,12 @@ fn describe_error(service: &Service, operation: &Operation, reply: &[u8], reason
         && !text.starts_with(b"WRONGTYPE")
     {
         // Under overload most replies are errors, and escaping one costs more than a whole request.
-        let is_printable = text.iter().fold(true, |is_printable, byte| is_printable & (b' '..=b'~').contains(byte));
+        let is_printable =
+            text.iter().fold(true, |is_printable, byte| is_printable & (b' '..=b'~').contains(byte));
         let printable_text = str::from_utf8(text).ok().filter(|_| is_printable);
-        return ReplyError::Failed(printable_text.map_or_else(|| text.escape_ascii().to_string(), str::to_owned));
+        return ReplyError::Failed(
+            printable_text.map_or_else(|| text.escape_ascii().to_string(), str::to_owned),
+        );
     }
     let Operation { kind, key_index, .. } = operation;
     let excerpt = reply[..reply.len().min(MAX_EXCERPT_BYTES)].escape_ascii();

@@ -16,7 +16,7 @@ pub(super) fn compute_io_thread_count() -> usize {
 }
 
 /// Returns the memory limit of this process's cgroup, if that is below the memory of the machine.
-pub(super) fn read_memory_limit() -> Option<u64> {
+pub fn read_memory_limit() -> Option<u64> {
     let memory = RefreshKind::nothing().with_memory(MemoryRefreshKind::nothing().with_ram());
     let (mut system, id) = (System::new_with_specifics(memory).ok()?, sysinfo::get_current_pid().ok()?);
     system.refresh_processes_specifics(ProcessesToUpdate::Some(&[id]), false, ProcessRefreshKind::nothing());

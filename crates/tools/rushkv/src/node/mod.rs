@@ -4,7 +4,7 @@ mod cluster_metrics;
 pub mod config_file;
 mod damaged_store;
 mod heap_reserve;
-mod machine;
+pub mod machine;
 pub mod manager;
 mod memory;
 pub mod server;
