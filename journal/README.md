@@ -27,6 +27,7 @@ Each file records one design decision: the problem, the options with their figur
 - [One classifier, one backoff and one policy](failure-detection.md)
 - [When to evict a member](eviction.md)
 - [Timeouts on machines that stall](timeouts.md)
+- [One server's timeout counts for all](shared-suspicion.md)
 - [Gray failures and congested networks](gray-failures.md)
 - [Short leases on real machines](outage-measurements.md)
 - [Shedding load](overload.md)

@@ -93,6 +93,8 @@ pub enum Scenario {
     FullRestart,
     /// Like `fleet`, but always on `small-machines` with one server per host, and with the targets for those.
     SmallMachines,
+    /// 27 such machines, of which some stall for up to 480 ms: no fault, faults of single servers, and a rolling restart.
+    StallingMachines,
     /// One key receives more requests than its server can execute.
     HotServer,
 }
@@ -161,13 +163,9 @@ impl FleetOptions {
 }
 
 impl Scenario {
-    /// Returns the plan for `seed`.
-    pub fn create_plan(self, seed: u64, options: &FleetOptions) -> Plan {
-        let (manager_count, server_count, partition_count, rate, replica_bytes) = match (self, options.size) {
-            (Self::Swarm, _) => return crate::swarm::draw_plan(seed),
-            (Self::OutageSwarm, _) => return crate::swarm::draw_outage_plan(seed),
-            (Self::TimeoutSwarm, _) => return crate::swarm::draw_timeout_plan(seed),
-            (Self::StandbySwarm, _) => return crate::swarm::draw_standby_plan(seed),
+    /// Returns the managers, servers, partitions, operations per second and bytes per replica of a fleet scenario.
+    fn get_dimensions(self, size: FleetSize) -> (usize, usize, u32, u64, u64) {
+        match (self, size) {
             (Self::Fleet1000, FleetSize::Full) => (5, 1_000, 16_384, 850_000, 1_500_000_000),
             (Self::Fleet3000, FleetSize::Full) => (5, 3_000, 16_384, 850_000, 1_500_000_000),
             (Self::FullRestart, FleetSize::Full) => (5, 1_000, 16_384, 85_000, 1_500_000_000),
@@ -178,16 +176,32 @@ impl Scenario {
             (Self::Endurance, FleetSize::Full) => (5, 300, 2_048, 21_250, 1_500_000_000),
             (Self::Endurance, FleetSize::Small) => (3, 12, 96, 12_000, 150_000_000),
             (Self::SmallMachines, FleetSize::Small) => (3, 18, 123, 51_000, 150_000_000),
+            (Self::StallingMachines, FleetSize::Full) => (5, 27, 184, 76_500, 150_000_000),
+            (Self::StallingMachines, FleetSize::Small) => (3, 9, 61, 12_000, 150_000_000),
             // The processors are slowed down as much as the rate.
             (Self::HotServer, FleetSize::Full) => (5, 300, 2_048, 42_500, 1_500_000_000),
             (Self::HotServer, FleetSize::Small) => (3, 18, 123, 2_550, 150_000_000),
             (_, FleetSize::Full) => (5, 300, 2_048, 850_000, 1_500_000_000),
             (_, FleetSize::Small) => (3, 12, 96, 24_000, 150_000_000),
+        }
+    }
+
+    /// Returns the plan for `seed`.
+    pub fn create_plan(self, seed: u64, options: &FleetOptions) -> Plan {
+        let (manager_count, server_count, partition_count, rate, replica_bytes) = match self {
+            Self::Swarm => return crate::swarm::draw_plan(seed),
+            Self::OutageSwarm => return crate::swarm::draw_outage_plan(seed),
+            Self::TimeoutSwarm => return crate::swarm::draw_timeout_plan(seed),
+            Self::StandbySwarm => return crate::swarm::draw_standby_plan(seed),
+            _ => self.get_dimensions(options.size),
         };
         let server_count = options.servers.map_or(server_count, usize::from);
         let joining_server_count = if self == Self::ScaleOut { (server_count / 10).max(3) } else { 0 };
-        let profile =
-            if self == Self::SmallMachines { HardwareProfile::SmallMachines } else { options.hardware };
+        let profile = if matches!(self, Self::SmallMachines | Self::StallingMachines) {
+            HardwareProfile::SmallMachines
+        } else {
+            options.hardware
+        };
         let mut hardware = profile.create_hardware();
         if self == Self::SlowServer {
             // The servers then use over a quarter of a core at a rate that the simulator can afford.

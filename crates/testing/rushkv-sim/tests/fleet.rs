@@ -108,6 +108,16 @@ fn requests_share_frames_on_a_congested_network() {
 }
 
 #[test]
+fn faults_and_restarts_among_stalling_machines_fail_no_request() {
+    let report = run_plan(&create_small_plan(Scenario::StallingMachines));
+    // A stall can coincide with any of the few trials, so their targets need the full size.
+    assert!(report.violation.iter().all(|violation| violation.kind == ViolationKind::MissedTarget));
+    let report = report.benchmark.unwrap();
+    assert_eq!(get_figure(&report, "failed_request_count"), 0.0, "{report}");
+    assert!(get_figure(&report, "restart_outage_ms") < 1_000.0, "{report}");
+}
+
+#[test]
 fn clients_keep_their_share_of_long_turns() {
     let mut plan = create_plan_with_leases(Scenario::Fleet);
     let benchmark = plan.benchmark.as_mut().unwrap();

@@ -102,10 +102,24 @@ pub(crate) fn compute_max_floor(
     (compute_median(floors) * OUTLIER_FACTOR).max(harmless_floor)
 }
 
+/// Returns the latency above which the resource of `window` is unreachable.
+fn compute_max_latency(window: &LatencyWindow, baseline: Baseline) -> Duration {
+    baseline.timeout + (window.get_floor() * 2).min(MAX_WORKING_LATENCY)
+}
+
+/// Returns the time until the pending request of `window` is overdue, or `None` if it has none or already is.
+pub(crate) fn compute_remaining_timeout(
+    window: &LatencyWindow,
+    baseline: Baseline,
+    now: RunTime,
+) -> Option<Duration> {
+    compute_max_latency(window, baseline).checked_sub(now - window.pending_since?)
+}
+
 /// Returns the health that `window` shows now. It is never [`Health::Flapping`].
 pub(crate) fn classify_resource(window: &LatencyWindow, baseline: Baseline, now: RunTime) -> Health {
     let floor = window.get_floor();
-    if window.get_pending_duration(now).max(floor) > baseline.timeout + (floor * 2).min(MAX_WORKING_LATENCY) {
+    if window.get_pending_duration(now).max(floor) > compute_max_latency(window, baseline) {
         Health::Unreachable
     } else if floor > baseline.max_floor {
         Health::Slow

@@ -110,6 +110,8 @@ pub(crate) struct PeerMonitor {
     latest_echo: Instant,
     /// The mean time between frames with a new echo.
     mean_gap: Duration,
+    /// The mean part of that time in which no round trip was in progress.
+    mean_idle_gap: Duration,
     echoed_at: Instant,
     /// The end of the peer's latest outage. It answers the frames that were queued during the outage one by one.
     recovered_at: Instant,
@@ -126,6 +128,8 @@ pub(crate) struct PeerMonitor {
     used_at: Option<RunTime>,
     /// The peer is watched until it has answered a frame from after this time.
     checked_at: Option<Instant>,
+    /// The same if another server, whose link works, has found it unreachable.
+    accused_at: Option<Instant>,
     is_peer_active: bool,
 }
 
@@ -144,12 +148,14 @@ impl PeerMonitor {
         self.latest_echo = echo.time;
         let gap = (clock.now - std::mem::replace(&mut self.echoed_at, clock.now)).min(self.outage_latency);
         self.mean_gap = (self.mean_gap * (GAP_WINDOW - 1) + gap) / GAP_WINDOW;
+        let round_trip = (clock.now - echo.time).saturating_sub(Duration::from_micros(echo.delay_us.into()));
+        self.mean_idle_gap =
+            (self.mean_idle_gap * (GAP_WINDOW - 1) + gap.saturating_sub(round_trip)) / GAP_WINDOW;
         self.checked_at.take_if(|time| echo.time >= *time);
+        self.accused_at.take_if(|time| echo.time >= *time);
         let answered_probe = self.window.pending_since.take_if(|_| echo.time >= self.first_probe_at);
         // A pause of this process would distort the sample.
         if echo.time >= clock.resumed_at {
-            let round_trip =
-                (clock.now - echo.time).saturating_sub(Duration::from_micros(echo.delay_us.into()));
             // The first probe may have waited for a connection, or for the map of the peer.
             let probe_age = answered_probe
                 .filter(|_| self.window.get_latest().is_some())
@@ -185,9 +191,9 @@ impl PeerMonitor {
         self.window.get_tail(now).max(self.stalls.get_latency(now))
     }
 
-    /// Returns whether the pair exchanges so few frames that its tail misses most stalls.
+    /// Returns whether the pair exchanges so few frames that its tail misses most stalls. Long round trips do not make a busy pair sparse.
     pub fn is_sparse(&self) -> bool {
-        self.mean_gap >= MIN_SPARSE_GAP
+        self.mean_gap >= MIN_SPARSE_GAP && self.mean_idle_gap * 3 >= self.mean_gap
     }
 
     /// Returns the latest round trip if a local backup has recently probed the peer. The floor of so few samples is zero or outdated.
@@ -249,6 +255,18 @@ impl PeerMonitor {
     /// Checks once that the peer answers, although the pair may be idle.
     pub fn start_check(&mut self, clock: &Clock) {
         self.checked_at = Some(clock.now);
+    }
+
+    /// Records that another server has found the peer unreachable, and returns whether that is new.
+    pub fn record_accusation(&mut self, clock: &Clock) -> bool {
+        let is_new = !self.is_accused();
+        self.accused_at.get_or_insert(clock.now);
+        is_new
+    }
+
+    /// Returns whether another server has found the peer unreachable, and it has not answered since.
+    pub fn is_accused(&self) -> bool {
+        self.accused_at.is_some()
     }
 
     /// Returns whether a failure of the peer would be detected.
@@ -332,7 +350,7 @@ impl PeerMonitor {
 
     /// Forgets what was pending when the peer was last linked.
     pub fn restart_watch(&mut self) {
-        (self.window.pending_since, self.late_entry, self.is_reset) = (None, None, false);
+        (self.window.pending_since, self.late_entry, self.is_reset, self.accused_at) = Default::default();
         (self.report, self.is_peer_active, self.checked_at, self.record.health) = Default::default();
     }
 
@@ -398,6 +416,22 @@ mod tests {
             answer_frame(&mut monitor, first_sent_at, &clock);
             answer_frame(&mut monitor, second_sent_at, &clock);
             assert_eq!(monitor.window.get_peak(clock.run_time).as_millis(), expected_peak_ms);
+        }
+    }
+
+    #[test]
+    fn pair_is_sparse_if_it_pauses_between_frames_and_not_if_its_round_trips_are_long() {
+        for (pause_ms, round_trip_ms, is_sparse) in
+            [(0, 1, false), (20, 1, true), (1, 20, false), (20, 20, true)]
+        {
+            let (mut monitor, mut clock) = create_probing_monitor();
+            for _ in 0..100 {
+                advance_clock(&mut clock, pause_ms);
+                let sent_at = clock.now;
+                advance_clock(&mut clock, round_trip_ms);
+                answer_frame(&mut monitor, sent_at, &clock);
+            }
+            assert_eq!(monitor.is_sparse(), is_sparse, "pause {pause_ms} ms, round trip {round_trip_ms} ms");
         }
     }
 

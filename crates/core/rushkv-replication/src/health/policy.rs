@@ -124,7 +124,7 @@ fn choose_handover(view: &PrimaryView<'_>, kept: &[&Candidate]) -> Option<Change
     let successors = backups().filter(|backup| {
         !backup.is_log_replica && (backup.health.is_working() || (is_log_replica && view.is_blocked))
     });
-    let successor = successors.min_by_key(|backup| backup.health);
+    let successor = successors.min_by_key(|backup| (backup.health, backup.is_busy));
     // Its backup is then the primary that it has just replaced.
     if view.awaits_successor && successor.is_none_or(|backup| backup.health != Health::Healthy) {
         return None;
@@ -163,7 +163,7 @@ pub(crate) struct BackupView {
     pub is_primary_stuck: bool,
     /// The number of backups that should propose themselves before this one.
     pub succession_index: u32,
-    /// The timeout of the primary.
+    /// The time within which the earlier backups notice the same failure.
     pub timeout: Duration,
     /// No manager has answered for a while, which also explains why the primary reaches none.
     pub is_manager_lost: bool,
@@ -257,6 +257,7 @@ mod tests {
             (Fitness::Fit, "BH BHp", "RoleSwap [2, 0, 1]"),
             (Fitness::Fit, "BH BHpb", ""),
             (Fitness::RecentlyUnfit, "BH BH", "Handover [1, 2]"),
+            (Fitness::Unfit, "BHb BH", "Handover [2, 1]"),
             (Fitness::RecentlyUnfit, "BH", ""),
             (Fitness::Unfit, "BH", "Handover [1, 0]"),
             (Fitness::Unfit, "BHl", ""),

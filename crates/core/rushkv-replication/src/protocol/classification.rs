@@ -1,15 +1,15 @@
 //! Gives the classifier the measurements of the manager, the disk and the peers in each tick.
 
-use rushkv_types::{Duration, Epoch, FeatureVersion, PartitionId};
+use rushkv_types::Duration;
 
 use super::context::Context;
-use super::messages::{Envelope, Message};
-use super::peers::PeerIndex;
-use crate::health::classifier::{Baseline, Health, classify_resource, compute_max_floor, compute_median};
+use crate::health::classifier::{
+    Baseline, Health, classify_resource, compute_max_floor, compute_median, compute_remaining_timeout,
+};
 use crate::health::disk::HARMLESS_DISK_LATENCY;
 use crate::health::peer::{PeerMonitor, SelfReport};
 use crate::health::window::MAX_WORKING_LATENCY;
-use crate::settings::Timeouts;
+use crate::settings::{TICK_INTERVAL, Timeouts};
 
 /// A backlog of requests on either side multiplies the timeout of a peer. The timeout still follows the measured latency,
 /// because every failover saturates its successors for a moment; see `journal/outage-measurements.md`.
@@ -234,20 +234,6 @@ impl Context {
         engine.detect_stalled_load(now) | engine.detect_stalled_checkpoint(is_limited && has_better_peer, now)
     }
 
-    /// Tells the working peers that `suspect` is unreachable. Their pairs with it may be idle.
-    fn spread_suspicion(&mut self, suspect: PeerIndex) {
-        if self.get_feature_version() < FeatureVersion::V1 {
-            return;
-        }
-        let message = Message::Suspicion(self.peers[suspect].member.store);
-        let envelope = Envelope { partition: PartitionId::FIRST, primary_epoch: Epoch::NONE, message };
-        for index in self.peers.get_linked_indices().to_vec() {
-            if self.peers[index].health.is_working() {
-                self.peers.queue_message(index, &envelope);
-            }
-        }
-    }
-
     fn update_peer_health(&mut self, max_floor: Duration) -> bool {
         let (now, timeouts) = (self.get_run_time(), self.settings.timeouts);
         let (mut has_changes, mut watched_count, mut late_count) = (false, 0, 0);
@@ -260,6 +246,7 @@ impl Context {
             let monitor = &self.peers[index].monitor;
             let min_timeout = if monitor.is_sparse() { sparse_timeout } else { Duration::ZERO };
             let timeout = self.compute_peer_timeout(monitor).max(min_timeout);
+            let probe_timeout = timeout.min(self.compute_confirmation_timeout(monitor).unwrap_or(timeout));
             // A peer that has not been measured may have to receive its map, and to connect.
             let allowance = match monitor.window.get_latest() {
                 Some(_) => Duration::ZERO,
@@ -272,15 +259,22 @@ impl Context {
                 (self.health.common_timeout, has_local_stall_cause);
             (monitor.timeout, monitor.outage_latency) =
                 (timeout, (timeout * 4).max(timeouts.max_failure_timeout));
-            let failure_duration =
-                monitor.update_health(Baseline { timeout: timeout + allowance, max_floor }, &timeouts, now);
+            let baseline = Baseline { timeout: probe_timeout + allowance, max_floor };
+            let failure_duration = monitor.update_health(baseline, &timeouts, now);
+            // The next regular tick could add a sixth to the timeout.
+            if let Some(duration) = compute_remaining_timeout(&monitor.window, baseline, now)
+                && duration < TICK_INTERVAL
+            {
+                self.wake_at = self.wake_at.min(self.clock.now + duration + Duration::from_micros(1));
+            }
             peer.health = if peer.is_current { monitor.record.health } else { Health::Unreachable };
             if peer.health != previous {
                 tracing::debug!(address = peer.address, health = ?peer.health, ?timeout, "the health of a peer changed");
                 has_changes = true;
             }
-            let has_become_silent =
-                peer.is_current && peer.health == Health::Unreachable && previous != peer.health;
+            let has_become_silent = peer.is_current
+                && previous != peer.health
+                && (peer.health == Health::Unreachable || previous.is_working() && peer.monitor.is_reset);
             self.health.has_backlogged_peer |= peer.get_write_limit().is_some();
             self.health.has_full_peer |= peer.has_full_disk();
             if peer.is_current && peer.monitor.is_watched(now) {

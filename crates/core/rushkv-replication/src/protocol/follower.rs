@@ -198,20 +198,20 @@ impl Follower {
             && (!health.is_stopping || is_last_member)
             && !is_receiving_chunks
             && state.divergence.is_none();
+        // The own link is not the cause if another server does not reach the primary either.
+        let may_be_cause = !peer.monitor.is_accused()
+            && (now < health.link_suspected_until || health.manager.health != Health::Healthy);
         let describe_view = |succession_index| BackupView {
             primary_health: peer.health,
             is_primary_stuck: peer.monitor.report.is_unfit
                 || peer.monitor.report.is_isolated && !context.has_recent_manager_failure(),
             succession_index,
-            timeout: peer.monitor.timeout,
+            timeout: if peer.monitor.is_accused() { health.common_timeout } else { peer.monitor.timeout },
             is_manager_lost: health.manager.get_failure_duration(now) > Some(timeouts.takeover_delay / 2),
             can_relieve_primary: health.unfit_since.is_none()
                 && !has_handed_back(state, now)
                 && self.copy.as_ref().is_none_or(|copy| now - copy.received_at > timeouts.takeover_delay),
-            is_poor_successor: health.unfit_since.is_some()
-                || state.is_log_replica()
-                || now < health.link_suspected_until
-                || health.manager.health != Health::Healthy,
+            is_poor_successor: health.unfit_since.is_some() || state.is_log_replica() || may_be_cause,
         };
         let delay = (self.succession_index.filter(|_| is_eligible))
             .and_then(|index| choose_failover_delay(describe_view(index), &timeouts));

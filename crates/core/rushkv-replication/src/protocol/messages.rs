@@ -82,8 +82,16 @@ pub(crate) enum Message<'a> {
     DigestMismatch {
         version: Version,
     },
-    /// The sender has found this store unreachable, so the receiver should check it too. It concerns no partition.
-    Suspicion(StoreId),
+    /// The receiver should check this store too. It concerns no partition.
+    Suspicion(Suspicion),
+}
+
+/// A store that the sender has found unreachable.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Suspicion {
+    pub store: StoreId,
+    /// The sender has just heard from another server, so its own link is not the cause.
+    pub has_working_link: bool,
 }
 
 /// A follower's progress.

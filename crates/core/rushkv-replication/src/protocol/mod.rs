@@ -37,6 +37,7 @@ pub(crate) mod roles;
 pub(crate) mod state;
 mod succession;
 mod supersession;
+mod suspicion;
 mod unacknowledged;
 pub(crate) mod validation;
 mod watch_list;

@@ -283,8 +283,10 @@ impl Replicator {
         }
         while !body.is_empty() {
             for Envelope { partition, primary_epoch, message } in self.take_envelopes(&mut body) {
-                if let Message::Suspicion(store) = message {
-                    self.context.peers.find_link(store).inspect(|&suspect| self.context.watch_peer(suspect));
+                if let Message::Suspicion(suspicion) = message {
+                    if self.context.handle_suspicion(suspicion) {
+                        self.request_immediate_tick(false);
+                    }
                     continue;
                 }
                 if let Message::DisputedTime(time) = message {

@@ -14,6 +14,7 @@ mod profiles;
 mod report;
 mod restarts;
 mod slow_servers;
+mod stalling_machines;
 mod steady;
 mod trials;
 
@@ -145,6 +146,7 @@ impl Fleet<'_> {
             Scenario::OverlappingRestarts => self.run_overlapping_restarts(),
             Scenario::Fleet1000 | Scenario::Fleet3000 => self.run_large_fleet(),
             Scenario::SmallMachines => self.run_small_machines(),
+            Scenario::StallingMachines => self.run_stalling_machines(),
             Scenario::HotServer => self.run_hot_server(),
             Scenario::FullRestart => self.run_full_restart(),
         }

@@ -1,6 +1,8 @@
 //! Learners, snapshots and their interruption.
 
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
+use std::rc::Rc;
 
 use rushkv_manager::admin::{AdminReply, AdminRequest};
 use rushkv_sim::driver::{Endpoint, LinkEffect, MILLISECOND};
@@ -32,11 +34,27 @@ fn messages_of_an_earlier_copy_attempt_are_ignored() {
         let (primary, learner) = (script.get_primary(), start_snapshot(script));
         // Only a duplicate with a long delay outlives its attempt, so all frames of the first attempt are duplicated.
         script.impair_link(&[primary], &[learner], LinkEffect::DuplicatePercent(100), 2_000);
+        let first_frames = Rc::new(RefCell::new(Vec::new()));
+        let recorded_frames = first_frames.clone();
+        script.simulation.world.network.frame_filter = Some(Box::new(move |destination, frame| {
+            recorded_frames.borrow_mut().extend((destination == learner).then(|| frame.clone()));
+        }));
         script.run_for(100);
+        script.simulation.world.network.frame_filter = None;
         // The next checkpoints free the log that follows the snapshot, so the primary starts another attempt.
         script.set_load_enabled(true);
         script.wait_for_probe("replication_copy_started");
         script.set_load_enabled(false);
+        // Few of the duplicates are late enough, so those frames also replace every second one of the new attempt.
+        let is_replaced = Cell::new(false);
+        script.simulation.world.network.frame_filter = Some(Box::new(move |destination, frame| {
+            if destination == learner
+                && is_replaced.replace(!is_replaced.get())
+                && let Some(first_frame) = first_frames.borrow_mut().pop()
+            {
+                *frame = first_frame;
+            }
+        }));
         script.wait_until(|script| script.is_verified_member(learner));
         assert!(script.count_probe("replication_stale_copy_message_ignored") > 0);
     });

@@ -47,5 +47,6 @@ mod stalls;
 mod status_advice;
 mod streams;
 mod superseded;
+mod suspicions;
 mod upgrades;
 mod watches;

@@ -55,6 +55,12 @@ fn learner_of_a_new_primary_needs_the_whole_inherited_log() {
     run_script(|script| {
         let [primary, successor, learner] = script.get_members();
         script.evict_backup(learner, 600);
+        // The successor has the last acknowledged write, but does not learn of its commit.
+        let (version, write) =
+            (script.get_replica(successor).durable_version, script.submit_command("SET {s}:a 1"));
+        script.wait_until(|script| script.get_replica(successor).durable_version > version);
+        script.impair_link(&[primary], &[successor], LinkEffect::Drop, 100);
+        assert_eq!(script.wait_for_reply(write), "OK");
         let acknowledged_version = script.get_replica(primary).commit_version;
         script.inject_fault(&[primary], CRASH, 2_000);
         script.wait_for_probe("replication_failover_without_backup");

@@ -68,8 +68,8 @@ fn former_primary_on_a_lossy_link_delays_no_read_without_a_lease() {
 #[test]
 #[should_panic(expected = "the condition became false")]
 fn known_issue_server_on_a_lossy_link_is_readmitted() {
-    // A few seeds in 100 show it.
-    for seed in 1..=400 {
+    // About two seeds in 100 show it.
+    for seed in 401..=2_000 {
         let mut script = Script::start_cluster(seed, |_| {});
         let primary = replace_lossy_primary(&mut script);
         script.assert_throughout(2_000, |script| !script.list_members().contains(&primary));
