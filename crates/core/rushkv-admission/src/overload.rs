@@ -130,6 +130,8 @@ mod tests {
     fn surge_is_shed_early_and_any_other_overload_late() {
         assert_eq!(find_shedding_start(Some(&FAST_GROWTH), |_| (300, 100)), Some(100));
         assert_eq!(find_shedding_start(Some(&FAST_GROWTH), |_| (110, 100)), Some(2_000));
+        let serve_in_rounds = |time_ms| (300, if time_ms % 90 == 0 { 9_000 } else { 0 });
+        assert_eq!(find_shedding_start(Some(&FAST_GROWTH), serve_in_rounds), Some(180));
         assert_eq!(find_shedding_start(None, |_| (300, 100)), Some(2_000));
     }
 

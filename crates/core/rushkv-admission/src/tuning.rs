@@ -23,7 +23,7 @@ pub(crate) const FAST_GROWTH: GrowthRule = GrowthRule {
     period: Duration::from_millis(40),
     duration: Duration::from_millis(100),
     min_load_percent: 130,
-    min_served_count: 0,
+    min_served_count: 1,
 };
 /// The rule for a native client, which knows that its caller has added the calls. One of hundreds of clients gets its replies in rounds
 /// that are over a period apart.
