@@ -18,7 +18,8 @@ from clusters import REPOSITORY, add_cluster_arguments, run_bench, start_rushkv
 from dev_cluster import Cluster, Node, run_credentials
 
 PATH_OPTIONS: dict[str, list[object]] = {
-    "native": [],
+    # Identical reads in the client's queue would share a request, and raise the goodput.
+    "native": ["--no-sharing"],
     "direct": ["--stock"],
     "direct-unbounded": ["--stock", "--pipeline", 1_000_000],
     "direct-200": ["--stock", "--connections", 200],
@@ -26,7 +27,6 @@ PATH_OPTIONS: dict[str, list[object]] = {
 }
 SERVER_COUNT = 3
 SURGE_SECONDS = 5
-SURGE_THREAD_COUNT = 6
 # The commands per second of the limited user on each server.
 USER_LIMIT = 2_500
 LIGHT_RATE = 1_000
@@ -73,7 +73,8 @@ def start_targets(arguments: argparse.Namespace) -> Iterator[Sequence[Target]]:
         options = ["--servers", SERVER_COUNT, "--partitions", 24, "--memory", "1GiB"]
         cluster = start_rushkv(arguments, options, directory / "data")
         cluster.is_secure = True
-        with cluster, cluster.run_proxy("--plaintext", "--threads=1", cpus=arguments.proxy_cpus) as proxy:
+        proxy_options = ["--plaintext", f"--threads={arguments.proxy_threads}"]
+        with cluster, cluster.run_proxy(*proxy_options, cpus=arguments.proxy_cpus) as proxy:
             write_workload(directory / "workload.json", arguments.write_only)
             Target(arguments, cluster, directory, "native").run_load(1, "--preload", "--duration", 0)
             yield [
@@ -108,13 +109,13 @@ def print_timeline(name: str, rows: list[list[float]], start_time: float, result
 def measure_surge(target: Target) -> None:
     closed_loop = ["--warmup", 1, "--duration", SURGE_SECONDS, "--threads", 4, "--max-waiting", 8192]
     capacity = target.run_load(2_000_000, *closed_loop)["achieved_ops_per_s"]
-    start_time = int(time.time()) + 2
+    start_time, thread_count = int(time.time()) + 2, target.arguments.surge_threads
     warm_start = ["--start-at", start_time, "--warmup", 3, "--duration"]
     loads: dict[str, tuple[float, list[object]]] = {
         "steady": (0.3 * capacity, [*warm_start, SURGE_SECONDS + 2]),
         "surge": (
             2.7 * capacity,
-            ["--start-at", start_time + 3, "--duration", SURGE_SECONDS, "--threads", SURGE_THREAD_COUNT],
+            ["--start-at", start_time + 3, "--duration", SURGE_SECONDS, "--threads", thread_count],
         ),
         "light": (LIGHT_RATE, [*warm_start, SURGE_SECONDS]),
     }
@@ -163,6 +164,8 @@ def main() -> None:
     parser.set_defaults(server_cpus="0-2", load_cpus="4-13")
     parser.add_argument("case", choices=["surge", "limit"])
     parser.add_argument("--proxy-cpus", default="3")
+    parser.add_argument("--proxy-threads", type=int, default=1)
+    parser.add_argument("--surge-threads", type=int, default=6, help="of the load generator")
     parser.add_argument("--paths", nargs="+", choices=PATH_OPTIONS, default=list(PATH_OPTIONS))
     parser.add_argument("--write-only", action="store_true")
     parser.add_argument("--timeline", action="store_true")
