@@ -72,11 +72,13 @@ The special cases that passed a reply to a client that had left, before the fina
 
 Only the process that holds the connection knows whether it wrote the reply. The cluster has the same state in both cases, so it can neither return the item by itself nor keep it without delivering others twice.
 
-- **That process is killed before it has told a disk or a primary.**
-- **A proxy is cut off for ten minutes between a pop and its reply.** Then no live process has the item once its stored reply is swept. The partition cannot tell that proxy from one that delivered the item and exited,
-  so it would have to keep the last replies of every client that ever ran. Every finite retention leaves the same fault.
+So an item is lost if **that process is killed before it has told a disk or a primary.** Its client cannot tell that from a reply that was lost in the network.
 
-The client of such a pop has closed its connection or got `UNCERTAIN`, so it cannot tell these cases from a reply that was lost in the network.
+A review moved two further cases to the known issues:
+
+- **A proxy is cut off for ten minutes between a pop and its reply.** We had argued that every finite retention of the stored reply leaves the same fault. But the proxy is alive, and knows that it has delivered nothing.
+  If clients acknowledged the replies of pops, the sweep could turn an unacknowledged one into a dead letter, which may be a duplicate anyway. That costs a write per idle session, and is not built.
+- **A stopped server with pending returns is removed.** `admin drain` and `admin remove` ask a running server. A count in the heartbeat would cover a stopped one too, unless it was cut off from the managers.
 
 ## The grace period in the swarm
 

@@ -161,6 +161,13 @@ groups:
         annotations:
           summary: "The standby of {{ $labels.instance }} may lack the writes of {{ $value }} s"
           runbook: docs/operations/alerts.md#rushkvstandbybehind
+      - alert: RushKVItemsUndelivered
+        expr: rushkv_pending_returns > 0
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} has the only copy of the items of {{ $value }} pops"
+          runbook: docs/operations/alerts.md#rushkvitemsundelivered
       - alert: RushKVCredentialsReloadFailed
         expr: rushkv_credentials_reload_failed == 1
         labels: { severity: warning }

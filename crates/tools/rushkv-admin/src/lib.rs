@@ -82,7 +82,7 @@ enum AdminCommand {
     Remove {
         /// The server's client address, peer address or store id, or the manager's address.
         server: String,
-        /// Removes a stopped server although it has superseded replicas.
+        /// Removes a stopped server although it has superseded replicas, or any server although it has undelivered items.
         #[arg(long)]
         accept_data_loss: bool,
     },
@@ -212,7 +212,10 @@ async fn run_subcommand(client: &AdminClient, command: AdminCommand, is_json: bo
         AdminCommand::Drain { server, no_wait: true, .. } => AdminRequest::Drain { server },
         AdminCommand::Drain { server, .. } => return operations::drain_server(client, server, is_json).await,
         AdminCommand::Remove { server, accept_data_loss: true } => AdminRequest::Abandon { server },
-        AdminCommand::Remove { server, .. } => AdminRequest::Remove { server },
+        AdminCommand::Remove { server, .. } => {
+            operations::check_undelivered_items(client, &server).await?;
+            AdminRequest::Remove { server }
+        }
         AdminCommand::Balance { action } => match action.unwrap_or(BalanceAction::Plan) {
             BalanceAction::Plan => AdminRequest::PlanBalance,
             BalanceAction::Pause => AdminRequest::SetBalancePaused { is_paused: true },

@@ -8,8 +8,9 @@ use anyhow::{bail, ensure};
 use rushkv_cli_support::progress::Progress;
 use rushkv_cli_support::size::format_bytes;
 use rushkv_manager::admin::{
-    AdminReply, AdminRequest, ClusterStatus, CopyTotals, PartitionRecovery, PlannedMove,
+    AdminReply, AdminRequest, ClusterStatus, CopyTotals, PartitionRecovery, PlannedMove, ServerStatus,
 };
+use rushkv_resp::Reply;
 use rushkv_types::REPLICA_COUNT;
 
 use super::{AdminClient, write_output};
@@ -21,6 +22,9 @@ const OUTAGE_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// The balancer ignores a server for a few seconds after its start, so a quiet moment proves nothing.
 const SETTLING_PERIOD: Duration = Duration::from_secs(3);
+
+/// The time for which a server may be silent, or keep undelivered items, before a drain or a removal ends.
+const ITEM_RETURN_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Runs `operation` for at most `timeout_seconds`, also if a request is unanswered. The error has its latest progress line.
 pub async fn run_with_timeout(
@@ -80,10 +84,7 @@ pub async fn initialize_cluster(
 pub async fn drain_server(client: &AdminClient, server: String, is_json: bool) -> anyhow::Result<()> {
     client.execute_request(&AdminRequest::Drain { server: server.clone() }).await?;
     wait_for_status(client, OUTAGE_TIMEOUT, &mut Progress::default(), |status| {
-        let mut records = status.servers.iter().filter(|record| record.state != "replaced");
-        let record =
-            records.find(|record| [&record.address, &record.peer_address, &record.store].contains(&&server));
-        let Some(record) = record.filter(|record| record.state != "drained") else {
+        let Some(record) = find_server(status, &server).filter(|record| record.state != "drained") else {
             // An eviction also empties the server, before its replicas have been copied.
             return Ok(describe_missing_copies(status));
         };
@@ -93,10 +94,38 @@ pub async fn drain_server(client: &AdminClient, server: String, is_json: bool) -
         Ok(Some(format!("{server}: {primary_count} primaries and {replica_count} replicas remain{copies}")))
     })
     .await?;
+    check_undelivered_items(client, &server).await?;
     print_reply(
         &AdminReply::Done { message: format!("server {server} is drained and can be removed") },
         is_json,
     )
+}
+
+fn find_server<'a>(status: &'a ClusterStatus, server: &str) -> Option<&'a ServerStatus> {
+    let mut records = status.servers.iter().filter(|record| record.state != "replaced");
+    records.find(|record| [&*record.address, &record.peer_address, &record.store].contains(&server))
+}
+
+/// Fails if `server` answers, and has the only copy of popped items. The managers do not know of those.
+pub async fn check_undelivered_items(client: &AdminClient, server: &str) -> anyhow::Result<()> {
+    let status = client.fetch_status().await?;
+    let Some(ServerStatus { address, .. }) = find_server(&status, server) else { return Ok(()) };
+    // A pooled connection may lead to an earlier process.
+    let (client, started_at) = (AdminClient::new(client.get_config().clone()), Instant::now());
+    loop {
+        let query = client.get_pool().execute_on_server(address, &["RKV.RETURNS", "LIST"]);
+        // Release 0.3.0 refuses the command, and keeps no items.
+        let return_count = match tokio::time::timeout(ITEM_RETURN_TIMEOUT, query).await {
+            Ok(Ok(Reply::Array(returns))) if !returns.is_empty() => returns.len(),
+            _ => return Ok(()),
+        };
+        ensure!(
+            started_at.elapsed() < ITEM_RETURN_TIMEOUT,
+            "server {address} has the only copy of the undelivered items of {return_count} pops; `RKV.RETURNS LIST` there \
+             shows them. Repeat this command once they have returned, or you have discarded them"
+        );
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
 }
 
 /// Returns a progress line if a partition has fewer than [`REPLICA_COUNT`] full copies.

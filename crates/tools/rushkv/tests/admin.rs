@@ -2,9 +2,13 @@
 
 mod common;
 
+use std::io::Write;
+use std::net::Shutdown;
+
 use anyhow::ensure;
 use common::{
-    ClusterSettings, KEY_COUNT, TIMEOUT, TestCluster, count_keys, execute_on_primary, wait_until, write_keys,
+    ClusterSettings, KEY_COUNT, PlainClient, Role, TIMEOUT, TestCluster, count_keys, execute_on_primary,
+    parse_redirect, wait_until, write_keys,
 };
 use rushkv_manager::admin::ServerStatus;
 
@@ -54,6 +58,71 @@ fn drain_rebalance_and_removal_keep_the_data() {
     cluster.wait_until_healthy(TIMEOUT).unwrap();
     cluster.run_admin(&["verify"]).unwrap();
     assert_eq!(count_keys(&address), KEY_COUNT);
+}
+
+fn fetch_metric(address: &str, name: &str) -> u64 {
+    let info = PlainClient::connect(address).execute_command("INFO RushKV");
+    info.lines().find_map(|line| line.strip_prefix(name)?.strip_prefix(':')?.parse().ok()).expect(name)
+}
+
+/// Returns a cluster, and the name of a server with a popped item that neither its key nor its dead letters accept.
+fn start_cluster_with_undelivered_item() -> (TestCluster, String) {
+    let settings = ClusterSettings { server_count: 4, partition_count: 4, ..ClusterSettings::default() };
+    let cluster = TestCluster::start_without_failover(settings);
+    let seed = cluster.get_node("server-0").address.clone();
+    execute_on_primary(&seed, "RPUSH {q} item");
+    execute_on_primary(&seed, "SET {q}:rkv-undelivered text");
+    let reply = PlainClient::connect(&seed).execute_command("LLEN {q}");
+    let address = parse_redirect(&reply).unwrap_or(&seed);
+    let mut names = cluster.list_nodes(Role::Server).into_iter();
+    let name = names.find(|name| cluster.get_node(name).address == address).unwrap();
+    cluster.set_faults(&name, &["stall-disk"]).unwrap();
+    let require_stall = || {
+        ensure!(std::fs::read_to_string(&cluster.get_node(&name).log_file)?.contains("stall-disk"));
+        Ok(())
+    };
+    wait_until(TIMEOUT, require_stall).unwrap();
+    let [mut consumer, _writer] = ["BLPOP {q} 0\r\n", "SADD {q} member\r\n"].map(|request| {
+        let (mut client, write_count) = (PlainClient::connect(address), fetch_metric(address, "writes"));
+        client.stream.write_all(request.as_bytes()).unwrap();
+        let require_write = || {
+            ensure!(fetch_metric(address, "writes") > write_count, "{request:?} has no log entry");
+            Ok(())
+        };
+        wait_until(TIMEOUT, require_write).unwrap();
+        client
+    });
+    consumer.stream.shutdown(Shutdown::Write).unwrap();
+    cluster.set_faults(&name, &[]).unwrap();
+    assert!(consumer.read_reply().unwrap().starts_with("-UNCERTAIN"));
+    assert_eq!(fetch_metric(address, "pending_returns"), 1);
+    cluster.wait_until_healthy(TIMEOUT).unwrap();
+    (cluster, name)
+}
+
+#[test]
+fn server_with_undelivered_items_is_neither_reported_as_drained_nor_removed() {
+    let (cluster, name) = start_cluster_with_undelivered_item();
+    let address = cluster.get_node(&name).address.clone();
+    assert_refusal(&cluster, &["drain", &address], "undelivered items of 1 pops");
+    assert_refusal(&cluster, &["remove", &address], "undelivered items of 1 pops");
+    execute_on_primary(&address, "DEL {q}:rkv-undelivered");
+    wait_until(TIMEOUT, || cluster.run_admin(&["drain", &address])).unwrap();
+    assert_eq!(execute_on_primary(&address, "HVALS {q}:rkv-undelivered"), "[item]");
+    cluster.run_admin(&["remove", &address]).unwrap();
+}
+
+#[test]
+#[should_panic(expected = "the removal abandons an item")]
+fn known_issue_stopped_server_with_undelivered_items_is_removed() {
+    let (mut cluster, name) = start_cluster_with_undelivered_item();
+    let address = cluster.get_node(&name).address.clone();
+    assert_refusal(&cluster, &["drain", &address], "undelivered items");
+    cluster.stop_node(&name).unwrap();
+    let result = cluster.run_admin(&["remove", &address]);
+    // A panic would keep the directory.
+    drop(cluster);
+    assert!(result.is_err(), "the removal abandons an item");
 }
 
 fn start_cluster_with_slow_copies() -> TestCluster {

@@ -1,6 +1,8 @@
 //! The order of blocked clients, and their effect on other requests.
 
 use rushkv_manager::admin::AdminRequest;
+use rushkv_resp::encode_request;
+use rushkv_resp::native::{Call, Envelope, write_call};
 use rushkv_sim::driver::{Endpoint, LinkEffect};
 use rushkv_sim::plan::FaultKind;
 use rushkv_types::driver::ConnectionId;
@@ -524,4 +526,34 @@ fn return_that_no_primary_accepts_stays_until_the_operator_discards_it() {
     script.inject_fault(&[former_primary], CRASH, 1_000);
     script.run_for(3_000);
     assert_eq!(list_returns(script, former_primary), "[]");
+}
+
+/// The proxy learns the items of a pop without a reply only from the record of its envelope.
+#[test]
+#[should_panic(expected = "the item is lost after 790 s")]
+fn known_issue_item_is_lost_if_its_proxy_outlasts_the_record_of_its_reply() {
+    let script = &mut Script::start_cluster(1, |_| {});
+    let session = script.open_session(script.get_primary());
+    assert_eq!(script.execute_in_session(session, "RPUSH {q} item"), "1");
+    let world = &script.simulation.world;
+    let expires_at = world.clocks[script.get_primary()].read_wall(world.now) + 45_000;
+    let envelope = Some(Envelope { client_id: 1, session_slot: 0, sequence: 1, expires_at });
+    let (mut commands, mut frame) = (Vec::new(), Vec::new());
+    encode_request(&mut commands, &["BLPOP", "{q}", "0"]);
+    write_call(&mut frame, &Call { tag: 1, envelope, commands: &commands, ..Call::default() });
+    let mut elapsed_seconds = 0;
+    for attempt_seconds in [0, 590, 790] {
+        while elapsed_seconds < attempt_seconds {
+            // The sweep needs commits.
+            script.execute_command("SET {s}:a 1");
+            script.run_for(10_000);
+            elapsed_seconds += 10;
+        }
+        let session = script.open_session(script.get_primary());
+        script.switch_to_native_protocol(session);
+        script.simulation.world.write_to_server(session, &frame);
+        script.wait_until(|script| script.find_call_reply(session, 1).is_some());
+        let has_item = script.find_call_reply(session, 1).unwrap().ends_with(b"item\r\n");
+        assert!(has_item || read_dead_letters(script) != "[]", "the item is lost after {attempt_seconds} s");
+    }
 }

@@ -67,6 +67,26 @@ fn outdated_managers_wait_while_the_later_maps_are_down_and_stop_when_one_return
 }
 
 #[test]
+#[should_panic(expected = "the outdated managers act")]
+fn known_issue_rollback_of_the_managers_is_not_detected_before_the_finalization() {
+    let script = &mut Script::start_cluster(1, |plan| {
+        use_four_servers(plan);
+        plan.has_upgrade = true;
+    });
+    let images = copy_manager_disks(script);
+    let [primary, first, second] = script.get_members();
+    script.inject_fault(&[first, second], CRASH, 5_500);
+    script.run_for(5_000);
+    assert_eq!(script.execute_command("SET {s}:key acknowledged"), "OK");
+    script.inject_fault(&[primary, script.list_members()[1]], POWER_LOSS, 600_000);
+    swap_manager_disks(script, images);
+    for _ in 0..4_000 {
+        script.run_for(1);
+        assert!(!has_leader(script), "the outdated managers act");
+    }
+}
+
+#[test]
 fn empty_disks_do_not_verify_outdated_managers() {
     let mut script = Script::start_cluster(1, use_four_servers);
     let images = copy_manager_disks(&mut script);
