@@ -1,6 +1,7 @@
 //! The output of one connection, with in-order delivery of replies that become ready out of order.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::sync::Arc;
 
 use smallvec::SmallVec;
@@ -11,8 +12,82 @@ pub(crate) type ReplyBytes = SmallVec<[u8; 24]>;
 /// Identifies a reserved position in a [`ReplyQueue`].
 pub(crate) type ReplyIndex = u64;
 
+/// The size up to which a reply that precedes its turn shares [`EarlyReplies::bytes`].
+const MAX_SHARED_REPLY_BYTES: usize = 4 << 10;
+
+/// A reply that is ready while an earlier reservation is not.
+enum EarlyReply {
+    /// A range of all bytes that [`EarlyReplies`] has ever stored.
+    Shared(Range<usize>),
+    Separate(Box<[u8]>),
+}
+
+/// A ring buffer for small early replies, in the order of their completion. Most reads of a pipeline are confirmed before an
+/// earlier write commits, and an allocation for each would miss the processor's cache.
+#[derive(Default)]
+struct EarlyReplies {
+    bytes: VecDeque<u8>,
+    /// The reservation and the size of each reply in `bytes`.
+    lengths: VecDeque<(ReplyIndex, usize)>,
+    removed_bytes: usize,
+    separate_bytes: usize,
+}
+
+impl EarlyReplies {
+    #[inline]
+    fn store_reply(&mut self, index: ReplyIndex, reply: &[u8]) -> EarlyReply {
+        if reply.len() > MAX_SHARED_REPLY_BYTES {
+            self.separate_bytes += reply.len();
+            return EarlyReply::Separate(reply.into());
+        }
+        let start = self.removed_bytes + self.bytes.len();
+        self.bytes.extend(reply);
+        self.lengths.push_back((index, reply.len()));
+        EarlyReply::Shared(start..start + reply.len())
+    }
+
+    #[inline]
+    fn move_reply(&mut self, reply: EarlyReply, output: &mut Vec<u8>) {
+        match reply {
+            EarlyReply::Shared(Range { start, end }) => {
+                append_range(output, &self.bytes, start - self.removed_bytes..end - self.removed_bytes)
+            }
+            EarlyReply::Separate(bytes) => {
+                self.separate_bytes -= bytes.len();
+                output.extend_from_slice(&bytes);
+            }
+        }
+    }
+
+    /// Frees the leading replies whose reservations precede `first_index`.
+    #[inline]
+    fn remove_replies(&mut self, first_index: ReplyIndex) {
+        let removed = std::iter::from_fn(|| self.lengths.pop_front_if(|(index, _)| *index < first_index));
+        let byte_count: usize = removed.map(|(_, length)| length).sum();
+        self.bytes.drain(..byte_count);
+        self.removed_bytes += byte_count;
+    }
+
+    fn get_memory_bytes(&self) -> usize {
+        self.bytes.capacity()
+            + self.lengths.capacity() * size_of::<(ReplyIndex, usize)>()
+            + self.separate_bytes
+    }
+}
+
+#[inline]
+fn append_range(output: &mut Vec<u8>, ring: &VecDeque<u8>, Range { start, end }: Range<usize>) {
+    let (front, back) = ring.as_slices();
+    if start < end.min(front.len()) {
+        output.extend_from_slice(&front[start..end.min(front.len())]);
+    }
+    if end > front.len() {
+        output.extend_from_slice(&back[start.saturating_sub(front.len())..end - front.len()]);
+    }
+}
+
 struct Reservation {
-    reply: Option<ReplyBytes>,
+    reply: Option<EarlyReply>,
     /// The size of the ready replies between this reservation and the next one.
     trailing_bytes: usize,
 }
@@ -37,7 +112,8 @@ pub(crate) struct ReplyQueue {
     first_index: ReplyIndex,
     /// The concatenated trailing replies of all reservations.
     trailing: VecDeque<u8>,
-    /// The size of the replies stored in `reservations`.
+    early_replies: EarlyReplies,
+    /// The size of the replies of `reservations`.
     filled_bytes: usize,
 }
 
@@ -66,27 +142,29 @@ impl ReplyQueue {
         let reservation = &mut self.reservations[(index - self.first_index) as usize];
         assert!(reservation.reply.is_none(), "reply {index} was sent twice");
         if index != self.first_index {
-            reservation.reply = Some(ReplyBytes::from_slice(reply));
+            reservation.reply = Some(self.early_replies.store_reply(index, reply));
             self.filled_bytes += reply.len();
             return;
         }
         self.sendable.extend_from_slice(reply);
         self.release_first_reservation();
-        while let Some(Reservation { reply: Some(reply), .. }) = self.reservations.front() {
-            self.sendable.extend_from_slice(reply);
-            self.filled_bytes -= reply.len();
+        while let Some(reply) = self.reservations.front_mut().and_then(|first| first.reply.take()) {
+            let former_length = self.sendable.len();
+            self.early_replies.move_reply(reply, &mut self.sendable);
+            self.filled_bytes -= self.sendable.len() - former_length;
             self.release_first_reservation();
         }
+        self.early_replies.remove_replies(self.first_index);
     }
 
+    #[inline]
     fn release_first_reservation(&mut self) {
         let Reservation { trailing_bytes, .. } = self.reservations.pop_front().expect("a reservation exists");
         self.first_index += 1;
-        let (front, back) = self.trailing.as_slices();
-        let front_bytes = trailing_bytes.min(front.len());
-        self.sendable.extend_from_slice(&front[..front_bytes]);
-        self.sendable.extend_from_slice(&back[..trailing_bytes - front_bytes]);
-        self.trailing.drain(..trailing_bytes);
+        if trailing_bytes > 0 {
+            append_range(&mut self.sendable, &self.trailing, 0..trailing_bytes);
+            self.trailing.drain(..trailing_bytes);
+        }
     }
 
     /// Returns the buffer for output that needs no ordering.
@@ -153,7 +231,7 @@ impl ReplyQueue {
     /// Frees the ordering state if it is empty and larger than `retained_bytes`.
     pub(crate) fn shrink_reservations(&mut self, retained_bytes: usize) {
         if self.reservations.is_empty() && self.get_reservation_capacity() > retained_bytes {
-            (self.reservations, self.trailing) = Default::default();
+            (self.reservations, self.trailing, self.early_replies) = Default::default();
         }
     }
 
@@ -175,14 +253,13 @@ impl ReplyQueue {
 
     /// Returns the heap memory that the queue holds.
     pub(crate) fn get_memory_bytes(&self) -> usize {
-        self.charged_sealed_bytes
-            + self.sendable.capacity()
-            + self.filled_bytes
-            + self.get_reservation_capacity()
+        self.charged_sealed_bytes + self.sendable.capacity() + self.get_reservation_capacity()
     }
 
     fn get_reservation_capacity(&self) -> usize {
-        self.trailing.capacity() + self.reservations.capacity() * size_of::<Reservation>()
+        self.trailing.capacity()
+            + self.early_replies.get_memory_bytes()
+            + self.reservations.capacity() * size_of::<Reservation>()
     }
 }
 
@@ -199,7 +276,9 @@ mod tests {
             let mut queue = ReplyQueue::default();
             let (mut expected, mut sent, mut reserved) = (Vec::new(), Vec::new(), Vec::new());
             for request_index in 0..300_u32 {
-                let reply = vec![request_index as u8; random.draw_between(1, 60) as usize];
+                let max_length =
+                    if random.draw_chance(1, 20) { 2 * MAX_SHARED_REPLY_BYTES as u64 } else { 60 };
+                let reply = vec![request_index as u8; random.draw_between(1, max_length) as usize];
                 expected.extend_from_slice(&reply);
                 match random.draw_chance(1, 3) {
                     true => reserved.push((queue.reserve_reply(), reply)),
@@ -224,6 +303,7 @@ mod tests {
             }
             assert_eq!(sent, expected, "seed {seed}");
             assert_eq!((queue.get_reservation_count(), queue.get_delayed_bytes()), (0, 0));
+            assert_eq!((queue.early_replies.bytes.len(), queue.early_replies.separate_bytes), (0, 0));
         }
     }
 }
