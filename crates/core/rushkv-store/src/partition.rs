@@ -18,7 +18,7 @@ use crate::object::Workspace;
 use crate::payload::{Mode, PartitionState, Payload};
 use crate::pin::Horizon;
 use crate::scan::ExpiredKey;
-use crate::store::Execution;
+use crate::store::{Execution, PREFETCH_KEYS, prefetch_writes};
 use crate::{PayloadSource, Ticket, layout};
 
 /// An estimate of the overlay memory of one mutation, without its keys and values.
@@ -369,7 +369,7 @@ impl Partition {
         workspace: &mut Workspace,
         max_work_units: u64,
     ) -> Vec<PendingWrite> {
-        let (mut remaining_writes, mut work_units) = (Vec::new(), 0_u64);
+        let (mut remaining_writes, mut work_units, mut applied_count) = (Vec::new(), 0_u64, 0_usize);
         while self.is_open
             && let Some(write) =
                 self.pending_writes.pop_front_if(|write| write.version <= self.committed_version)
@@ -385,6 +385,11 @@ impl Partition {
                 .commit_payload(&write.payload, write.version, workspace)
                 .expect("the store encoded the payload");
             workspace.recycle_payload(write.payload);
+            applied_count += 1;
+            // `Store::prefetch_commits` covers only the first writes.
+            if applied_count.is_multiple_of(PREFETCH_KEYS) {
+                prefetch_writes(self.pending_writes.iter().map(|write| (&*self, write)));
+            }
         }
         remaining_writes
     }

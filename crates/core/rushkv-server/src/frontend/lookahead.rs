@@ -59,7 +59,10 @@ impl Server {
             requests.push((partition, key, envelope.map(build_session_name)));
         }
         // A run of one key has no misses to overlap, and probably continues. Hashing its key would be wasted.
-        if requests.len() == LOOKAHEAD_REQUESTS && requests.iter().all(|request| request.1 == requests[0].1) {
+        // Concurrent native writes each have their own session slot.
+        if requests.len() == LOOKAHEAD_REQUESTS
+            && requests.iter().all(|(_, key, session_name)| *key == requests[0].1 && session_name.is_none())
+        {
             return input.len();
         }
         self.store.prefetch_objects(requests.iter().flat_map(|(partition, key, session_name)| {

@@ -28,6 +28,7 @@ pub use self::backup::{compute_untouched_time, iter_written_keys};
 pub(crate) use self::offload::Execution;
 use self::offload::Offload;
 pub use self::prefetch::PREFETCH_KEYS;
+pub(crate) use self::prefetch::prefetch_writes;
 pub use self::standby::{CONTROL_KEY, MalformedPayload};
 use crate::cache::Cache;
 use crate::job_memory::JobMemory;

@@ -9,7 +9,7 @@ use smallvec::SmallVec;
 
 use super::Store;
 use crate::cache::KeyHash;
-use crate::partition::Partition;
+use crate::partition::{Partition, PendingWrite};
 
 /// The number of keys up to which [`Store::prefetch_objects`] does not allocate.
 pub const PREFETCH_KEYS: usize = 32;
@@ -39,12 +39,7 @@ impl Store {
             let writes = partition.iter_pending_writes().take_while(move |write| write.version <= version);
             writes.map(move |write| (partition, write))
         });
-        let mut hashes = SmallVec::<[_; 2 * PREFETCH_KEYS]>::new();
-        for (partition, write) in writes.take(PREFETCH_KEYS) {
-            prefetch_start(&write.payload[..], MAX_PREFETCH_BYTES);
-            write.key_hashes.iter().flatten().for_each(|&hash| hashes.push((partition, hash)));
-        }
-        hashes.chunks(PREFETCH_KEYS).for_each(|hashes| prefetch_hashes(hashes, true));
+        prefetch_writes(writes);
     }
 
     #[inline]
@@ -61,6 +56,16 @@ impl Store {
         }
         partitions
     }
+}
+
+/// Prefetches what the commit of the first [`PREFETCH_KEYS`] of `writes` needs.
+pub(crate) fn prefetch_writes<'a>(writes: impl Iterator<Item = (&'a Partition, &'a PendingWrite)>) {
+    let mut hashes = SmallVec::<[_; 2 * PREFETCH_KEYS]>::new();
+    for (partition, write) in writes.take(PREFETCH_KEYS) {
+        prefetch_start(&write.payload[..], MAX_PREFETCH_BYTES);
+        write.key_hashes.iter().flatten().for_each(|&hash| hashes.push((partition, hash)));
+    }
+    hashes.chunks(PREFETCH_KEYS).for_each(|hashes| prefetch_hashes(hashes, true));
 }
 
 fn prefetch_hashes(hashes: &[(&Partition, KeyHash)], is_commit: bool) {
