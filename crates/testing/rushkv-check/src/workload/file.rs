@@ -71,6 +71,8 @@ pub enum DataType {
     Hash,
     /// A sorted set.
     SortedSet,
+    /// A stream. It has only the operation `write`.
+    Stream,
 }
 
 /// The weight of each [`OperationKind`](super::OperationKind). An omitted weight is 0.
@@ -81,7 +83,7 @@ pub struct OperationWeights {
     pub read: f64,
     /// `MGET`, `HGETALL` or `ZREVRANGE`.
     pub read_page: f64,
-    /// `SET`, `HSET` or `ZADD`.
+    /// `SET`, `HSET`, `ZADD` or `XADD`.
     pub write: f64,
     /// `MSET`, or `HSET` or `ZADD` of several elements.
     pub write_batch: f64,
@@ -165,7 +167,7 @@ impl Service {
 
         let (low, high) = match self.data_type {
             DataType::SortedSet => (STAMP_BYTES as u32 + 1, MAX_MEMBER_BYTES),
-            DataType::String | DataType::Hash => (1, MAX_VALUE_BYTES),
+            DataType::String | DataType::Hash | DataType::Stream => (1, MAX_VALUE_BYTES),
         };
         let [min_bytes, max_bytes] = self.value_bytes;
         require!(
@@ -192,6 +194,8 @@ impl Service {
             self.operations,
             "have non-negative weights with a positive sum"
         );
+        let is_supported = self.data_type != DataType::Stream || self.operations.write == total_weight;
+        require!(is_supported, self.operations, "have only `write` if `type` is \"stream\"");
         Ok(())
     }
 

@@ -229,6 +229,7 @@ impl Preloader {
 fn get_preload_shape(service: &Service) -> (u32, u32) {
     match service.data_type {
         DataType::String => (1, 1),
+        DataType::Stream => (service.elements_per_key, 1),
         _ => (service.elements_per_key, service.get_max_batch_size().min(MAX_PRELOAD_BATCH_SIZE)),
     }
 }
@@ -248,6 +249,12 @@ impl CommandWriter<'_> {
             DataType::String => self.write_string_command(operation),
             DataType::Hash => self.write_hash_command(operation),
             DataType::SortedSet => self.write_sorted_set_command(operation, first_score),
+            DataType::Stream => {
+                self.begin_command(b"XADD", operation.key_index, 3);
+                write_bulk(self.output, &[b"*"]);
+                self.write_field(0);
+                self.write_random_value(operation.key_index, 0);
+            }
         }
     }
 

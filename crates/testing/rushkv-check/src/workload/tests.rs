@@ -208,3 +208,18 @@ fn errors_name_the_key() {
     }
     assert!(Workload::parse_json(include_str!("../../../../../workloads/peak.json")).is_ok());
 }
+
+#[test]
+fn stream_service_only_appends_and_requires_an_id_as_the_reply() {
+    let mut document = build_document(0);
+    document["services"] = json!([document["services"][1]]);
+    (document["services"][0]["type"], document["services"][0]["share"]) = (json!("stream"), json!(1));
+    assert_eq!(Workload::parse_json(&document.to_string()).unwrap_err().key, "services[0].operations");
+    document["services"][0]["operations"] = json!({"write": 1});
+    let (workload, mut command) = (Workload::parse_json(&document.to_string()).unwrap(), Vec::new());
+    let operation = Generator::new(&workload, 0, 1.0, None).generate_operation(NOW, &mut command);
+    assert!(command.starts_with(b"*5\r\n$4\r\nXADD\r\n"));
+    let replies = ["$4\r\n12-0\r\n", "$2\r\n12\r\n", "$-1\r\n", ":1\r\n"];
+    let verdicts = replies.map(|reply| workload.validate_reply(&operation, reply.as_bytes()).is_ok());
+    assert_eq!(verdicts, [true, false, false, false]);
+}

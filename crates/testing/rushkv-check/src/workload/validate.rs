@@ -94,6 +94,10 @@ impl<'a> Validator<'a> {
             (DataType::SortedSet, OperationKind::Write | OperationKind::WriteBatch) => {
                 self.validate_count(element_count)?;
             }
+            (DataType::Stream, _) => require(
+                matches!(self.read_token()?, Token::Bulk(id) if id.contains(&b'-')),
+                "expected an id",
+            )?,
             (_, OperationKind::Delete) => self.validate_count(1)?,
         }
         require(self.input.is_empty(), "bytes follow the reply")
