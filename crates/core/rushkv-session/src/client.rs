@@ -5,6 +5,37 @@ use rushkv_resp::limits::MAX_CLIENT_NAME_BYTES;
 
 use crate::{Action, CommandResult, Session, create_subcommand_error, format_argument, get_subcommand};
 
+/// The setting of `CLIENT REPLY`. It changes only when all earlier requests have their replies, and never affects a push.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum ReplyMode {
+    /// All replies are sent.
+    #[default]
+    On,
+    /// All replies are discarded, including errors.
+    Off,
+    /// The next reply is discarded.
+    Skip,
+}
+
+impl ReplyMode {
+    /// Applies `CLIENT REPLY mode`.
+    pub fn set_mode(&mut self, mode: Self) {
+        if (*self, mode) != (Self::Off, Self::Skip) {
+            *self = mode;
+        }
+    }
+
+    /// Returns whether the oldest unanswered request gets its reply. It must be called once for that request.
+    #[inline]
+    pub fn admit_reply(&mut self) -> bool {
+        let is_admitted = *self == Self::On;
+        if *self == Self::Skip {
+            *self = Self::On;
+        }
+        is_admitted
+    }
+}
+
 pub(crate) fn parse_name(subject: &str, name: &[u8]) -> CommandResult<String> {
     if !name.iter().all(u8::is_ascii_graphic) {
         return Err(format!("ERR {subject} cannot contain spaces, newlines or special characters.").into());
@@ -43,10 +74,21 @@ impl<WatchState> Session<WatchState> {
                 *field = parse_name(&attribute, value)?;
                 writer.write_ok();
             }
+            ("reply", [mode]) => {
+                return Ok(Action::SetReplyMode(match &*format_argument(mode).to_ascii_lowercase() {
+                    "on" => {
+                        writer.write_ok();
+                        ReplyMode::On
+                    }
+                    "off" => ReplyMode::Off,
+                    "skip" => ReplyMode::Skip,
+                    _ => return Err("ERR syntax error".into()),
+                }));
+            }
             ("info", []) => return Ok(Action::DescribeClient),
             ("list", []) | ("kill", [_, ..]) => return Ok(Action::Delegate),
             _ => {
-                let known_names = ["getname", "id", "info", "kill", "list", "setinfo", "setname"];
+                let known_names = ["getname", "id", "info", "kill", "list", "reply", "setinfo", "setname"];
                 return Err(create_subcommand_error(arguments, &known_names));
             }
         }

@@ -19,6 +19,7 @@ mod subscriptions;
 mod transaction;
 
 pub use arguments::{create_subcommand_error, format_argument, get_subcommand, parse_integer_argument};
+pub use client::ReplyMode;
 pub use cluster::{ClusterCommand, WaitCommand};
 pub use handshake::{DEFAULT_USER_NAME, Login, NOT_AUTHENTICATED_ERROR, needs_authentication};
 pub use information::{COMMAND_STATISTICS_TITLE, Endpoint, Fields, Information};

@@ -8,7 +8,8 @@ use rushkv_resp::{Protocol, ReplyWriter};
 use crate::publications::PublicationRoute;
 use crate::subscriptions::{Subscriber, is_hub_command, parse_hub_command};
 use crate::{
-    ClusterCommand, CommandResult, KeyspaceCommand, Login, Transaction, WaitCommand, is_keyspace_command,
+    ClusterCommand, CommandResult, KeyspaceCommand, Login, ReplyMode, Transaction, WaitCommand,
+    is_keyspace_command,
 };
 
 /// The state that a client has set on its connection. `WatchState` is that of [`Transaction`].
@@ -45,7 +46,9 @@ pub enum Action<'a, WatchState> {
     Watch(&'a [&'a [u8]]),
     /// Verify the credentials, if any, and call [`Session::complete_login`].
     Login(Login<'a>),
-    /// Restore the identity of a new connection, and call [`Session::leave_hub`]. The reply has been written.
+    /// Call [`ReplyMode::set_mode`]. The reply, if any, has been written.
+    SetReplyMode(ReplyMode),
+    /// Restore the identity and the [`ReplyMode`] of a new connection, and call [`Session::leave_hub`]. The reply has been written.
     Reset,
     /// Call [`Session::leave_hub`], execute nothing more, and close the connection after the reply, which has been written.
     Close,
@@ -75,6 +78,7 @@ pub enum Action<'a, WatchState> {
 pub fn needs_earlier_replies(command: Command<'_>) -> bool {
     is_keyspace_command(command)
         || matches!(command.spec.name, "auth" | "hello" | "reset" | "watch" | "wait" | "waitaof")
+        || (command.spec.name == "client" && command.arguments[1].eq_ignore_ascii_case(b"reply"))
 }
 
 impl<WatchState: Default> Session<WatchState> {

@@ -4,7 +4,7 @@
 use rushkv_commands::Command;
 use rushkv_resp::ReplyWriter;
 use rushkv_server::execute_single_shard_command;
-use rushkv_session::{Action, Endpoint, Information, Login, USER_CHANGE_ERROR, list_fields};
+use rushkv_session::{Action, Endpoint, Information, Login, ReplyMode, USER_CHANGE_ERROR, list_fields};
 
 use super::CommandResult;
 use super::blocking::count_blocked_clients;
@@ -71,6 +71,8 @@ impl Session {
         match action {
             Action::None | Action::PermitBackupReads => {}
             Action::PubSub(command) => {
+                // The hub's output is always sent, but the command ends a skip.
+                self.requests.reply_mode.admit_reply();
                 let (id, client) =
                     (self.state.id, self.client.as_ref().expect("the connection is authenticated"));
                 let attach = || {
@@ -86,7 +88,9 @@ impl Session {
                 set_event_flags(Some(self.backends.get_user_name(self.state.id)), event_flags);
                 writer.write_ok();
             }
+            Action::SetReplyMode(mode) => self.requests.reply_mode.set_mode(mode),
             Action::Reset => {
+                self.requests.reply_mode = ReplyMode::On;
                 self.end_subscriptions();
                 self.backends.remove_login(self.state.id);
                 self.client = self.backends.get_default_client();

@@ -11,6 +11,7 @@ use rushkv_client::{
 };
 use rushkv_commands::{Command, CommandSpec};
 use rushkv_resp::{Protocol, ReplyWriter};
+use rushkv_session::ReplyMode;
 use rushkv_types::Slot;
 use tokio::sync::mpsc;
 
@@ -51,6 +52,7 @@ pub struct Requests {
     /// The memory of the merge plans in `pipeline`.
     plan_bytes: usize,
     pub failed_slots: FailedSlots,
+    pub reply_mode: ReplyMode,
     /// Whether a write without `RKV.ONCE` has started since the connection last cleared this, and the same for a read.
     pub has_new_write: bool,
     pub has_new_read: bool,
@@ -77,6 +79,7 @@ impl Requests {
             part_results: PartResults::default(),
             plan_bytes: 0,
             failed_slots: FailedSlots::default(),
+            reply_mode: ReplyMode::On,
             has_new_write: false,
             has_new_read: false,
             has_timed_out: false,
@@ -241,6 +244,7 @@ impl Requests {
                 Err(_) => self.failed_slots.record_failure(output.get_end_offset()),
             }
             match (purpose, result) {
+                (Purpose::Reply, _) if !self.reply_mode.admit_reply() => {}
                 (Purpose::Reply, Ok(reply)) if reply.spilled() => output.adopt_reply(take(reply).into_vec()),
                 (Purpose::Reply, Ok(reply)) => output.copy_reply(reply),
                 (Purpose::Reply, Err(error)) => {
@@ -251,14 +255,20 @@ impl Requests {
                 (&mut Purpose::Shed(count), _) => {
                     self.shed_step_count -= 1;
                     self.metrics.count_shed_commands(count as u64);
-                    output.push_constant_reply(&SHED_REPLIES[..count * OVERLOADED_REPLY.len()]);
+                    let sent_count = (0..count).filter(|_| self.reply_mode.admit_reply()).count();
+                    if sent_count > 0 {
+                        output.push_constant_reply(&SHED_REPLIES[..sent_count * OVERLOADED_REPLY.len()]);
+                    }
                 }
                 (Purpose::Part(plan), result) => {
                     self.part_results
                         .push_result(result.map(|reply| take(reply).into_vec()).map_err(|error| *error));
                     if let Some(plan) = plan {
                         self.plan_bytes -= plan.get_memory_bytes();
-                        output.adopt_reply(plan.merge_results(take(&mut self.part_results)));
+                        let results = take(&mut self.part_results);
+                        if self.reply_mode.admit_reply() {
+                            output.adopt_reply(plan.merge_results(results));
+                        }
                     }
                 }
             }

@@ -322,7 +322,7 @@ impl Session {
             self.requests.failed_slots.add_slots(slots);
             self.requests.failed_slots.record_failure(reply_offset);
         }
-        reply
+        if reply.is_empty() || self.requests.reply_mode.admit_reply() { reply } else { Vec::new() }
     }
 
     async fn execute_exclusive_command(

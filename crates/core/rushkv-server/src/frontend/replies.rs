@@ -1,6 +1,7 @@
 //! The delivery of replies, redirects and route changes in either protocol.
 
 use rushkv_resp::{Protocol, ReplyWriter, native};
+use rushkv_session::ReplyMode;
 use rushkv_types::driver::{ConnectionId, Host};
 use rushkv_types::{PartitionId, Slot, Version};
 
@@ -51,6 +52,7 @@ impl Server {
         let Some(connection) = self.clients.modify_connection(origin.connection) else { return };
         let output = &mut connection.output;
         match origin.destination {
+            _ if output.reply_mode != ReplyMode::On => return self.send_reply(host, origin, version, &reply),
             Destination::Next if output.get_reservation_count() == 0 => output.adopt_reply(reply),
             Destination::Reserved(index) if output.is_first_reservation(index) => {
                 output.adopt_reply(reply);

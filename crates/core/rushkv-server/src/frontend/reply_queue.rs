@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
 
+use rushkv_session::ReplyMode;
 use smallvec::SmallVec;
 
 /// An encoded reply. The replies of most writes need no allocation.
@@ -115,12 +116,23 @@ pub(crate) struct ReplyQueue {
     early_replies: EarlyReplies,
     /// The size of the replies of `reservations`.
     filled_bytes: usize,
+    /// Applies to the replies that have an order.
+    pub reply_mode: ReplyMode,
 }
 
 impl ReplyQueue {
+    /// Returns what [`Self::reply_mode`] leaves of `reply`. `is_oldest` states that no unanswered request precedes it.
+    #[inline]
+    fn filter_reply<'a>(&mut self, reply: &'a [u8], is_oldest: bool) -> &'a [u8] {
+        let is_sent =
+            if is_oldest { self.reply_mode.admit_reply() } else { self.reply_mode != ReplyMode::Off };
+        if is_sent { reply } else { &[] }
+    }
+
     /// Appends `reply` after all earlier replies and reservations.
     #[inline]
     pub(crate) fn push_reply(&mut self, reply: &[u8]) {
+        let reply = self.filter_reply(reply, self.reservations.is_empty());
         match self.reservations.back_mut() {
             None => self.sendable.extend_from_slice(reply),
             Some(reservation) => {
@@ -139,6 +151,7 @@ impl ReplyQueue {
 
     /// Fills the reservation `index`, and releases the replies that waited only for it.
     pub(crate) fn fill_reservation(&mut self, index: ReplyIndex, reply: &[u8]) {
+        let reply = self.filter_reply(reply, self.is_first_reservation(index));
         let reservation = &mut self.reservations[(index - self.first_index) as usize];
         assert!(reservation.reply.is_none(), "reply {index} was sent twice");
         if index != self.first_index {
@@ -181,7 +194,9 @@ impl ReplyQueue {
     /// Like [`Self::adopt_reply`], for a `reply` that many connections send. The caller limits its memory.
     pub(crate) fn share_reply(&mut self, reply: Arc<Vec<u8>>) {
         assert!(self.reservations.is_empty(), "a shared reply would pass a reservation");
-        self.append_sealed(SealedBuffer { charged_bytes: 0, bytes: reply });
+        if self.reply_mode.admit_reply() {
+            self.append_sealed(SealedBuffer { charged_bytes: 0, bytes: reply });
+        }
     }
 
     /// Like [`Self::adopt_reply`], for `bytes` that other connections send too. This one is charged `charged_bytes`.

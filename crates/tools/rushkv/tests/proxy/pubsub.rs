@@ -116,6 +116,33 @@ fn resp3_subscriber_runs_commands_and_gets_messages_while_it_blocks() {
 }
 
 #[test]
+fn client_reply_discards_replies_but_no_push() {
+    let cluster = TestCluster::start_without_failover(crate::blocking::create_settings());
+    let proxy = Proxy::start(&cluster, &[]);
+    for address in [proxy.address.clone(), crate::blocking::find_primary(&cluster)] {
+        let mut client = PlainClient::connect(&address);
+        for (commands, replies) in [
+            ("SET a 0; CLIENT REPLY SKIP; INCR a; PING; INCR a", "OK; PONG; 2"),
+            ("CLIENT REPLY SKIP; CLIENT REPLY SKIP; UNKNOWN; CLIENT REPLY x", "-ERR syntax"),
+            (
+                "SETRANGE b 2000000 x; CLIENT REPLY SKIP; GET b; CLIENT REPLY SKIP; BLPOP c 0.01; DEL b",
+                "2000001; 1",
+            ),
+            (
+                "CLIENT REPLY OFF; INCR a; CLUSTER SLOTS; CLIENT REPLY SKIP; MULTI; INCR a; EXEC; CLIENT REPLY ON",
+                "OK",
+            ),
+            ("GET a; CLIENT REPLY SKIP; SUBSCRIBE d; PING; RESET", "4; [subscribe d 1]; [pong ]; RESET"),
+            ("HELLO 3; CLIENT REPLY OFF; SUBSCRIBE d; PUBLISH d m", "{; Push(; Push("),
+            ("PING; RESET; PING", "RESET; PONG"),
+        ] {
+            let replies: Vec<_> = replies.split("; ").collect();
+            assert_output(&mut client, &[&commands.replace("; ", "\r\n")], &replies);
+        }
+    }
+}
+
+#[test]
 fn own_message_follows_the_reply_of_its_request() {
     let cluster = TestCluster::start_without_failover(ClusterSettings::default());
     let proxy = Proxy::start(&cluster, &[]);

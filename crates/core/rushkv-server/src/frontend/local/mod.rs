@@ -8,7 +8,7 @@ mod information;
 
 use rushkv_commands::{Command, CommandError, execute_keyless_command};
 use rushkv_resp::ReplyWriter;
-use rushkv_session::{Action, KeyspaceCommand, is_keyspace_command};
+use rushkv_session::{Action, KeyspaceCommand, ReplyMode, is_keyspace_command};
 pub(crate) use rushkv_session::{CommandResult, parse_integer_argument};
 use rushkv_types::Version;
 use rushkv_types::driver::{ConnectionId, Host};
@@ -117,7 +117,9 @@ impl Server {
             Action::Commit(transaction) => transaction::run_exec(self, call, &transaction)?,
             Action::Watch(keys) => transaction::run_watch(self, call, keys)?,
             Action::Login(login) => client::run_login(self, call, login)?,
+            Action::SetReplyMode(mode) => self.get_caller(call).output.reply_mode.set_mode(mode),
             Action::Reset => {
+                self.get_caller(call).output.reply_mode = ReplyMode::On;
                 self.end_subscriptions(call.connection);
                 self.clients.set_identity(call.connection, self.get_initial_identity(), self.now)
             }
