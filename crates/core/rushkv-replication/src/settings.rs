@@ -55,16 +55,18 @@ pub enum CopyPacing {
     Fixed,
 }
 
-/// Which frames wait for the answer to the previous probe on a slow and congested link. See `journal/frame-pacing.md`.
+/// When a frame waits for the answer to the previous probe, on links whose round trips take 0.5 ms or more and vary widely. That saves a third
+/// of the packets, and adds up to one round trip to each exchange. See `journal/frame-pacing.md`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum FramePacing {
-    /// None. That saves a read up to one round trip, but needs half as many packets again. Use it if the machines have
-    /// spare capacity for packets, although their round trips vary.
-    Off,
-    /// Those without entries or acknowledgements.
-    Reads,
-    /// All. That saves a tenth of the packets, but adds about one round trip to a write. Use it if packets limit the machines.
+    /// While the link is congested, or the event loop is busy.
+    Auto,
+    /// Always. It is not the default because it makes requests a fifth slower without congestion. Use it if the packets are limited
+    /// by losses or by cost instead of by a queue.
     All,
+    /// Never. It is not the default because a saturated link then queues without bound. Use it if long round trips do not
+    /// depend on the number of packets.
+    Off,
 }
 
 /// The settings of a [`crate::Replicator`]. They may differ between servers.
@@ -82,7 +84,7 @@ pub struct ReplicationSettings {
     /// of reads with all backups, and needs no clock. A lease saves that round trip. It is off by default because a primary
     /// whose monotonic and wall clocks both stop can then answer a stale read. Use it only where no hypervisor pauses a server.
     pub lease_period: Duration,
-    /// The frames that wait on a congested link.
+    /// When frames wait for the previous probe.
     pub frame_pacing: FramePacing,
     /// The timeouts of failure detection.
     pub timeouts: Timeouts,
@@ -117,7 +119,7 @@ impl ReplicationSettings {
             managers,
             log: LogSettings::default(),
             lease_period: Duration::ZERO,
-            frame_pacing: FramePacing::All,
+            frame_pacing: FramePacing::Auto,
             timeouts: Timeouts::default(),
             heartbeat_interval: Duration::from_millis(200),
             checkpoint_bytes: 128 << 20,

@@ -132,8 +132,7 @@ impl Context {
         let (peer, now) = (&self.peers[peer], self.get_run_time());
         let (floor, tail) = (peer.monitor.window.get_floor(), peer.monitor.window.get_tail(now));
         let manager_tail = self.manager.window.get_tail(now).min(tail);
-        let frame_delay = peer.get_frame_delays(self.settings.frame_pacing, now).max_delay;
-        MIN_ANSWER_TIMEOUT + frame_delay + (floor * 3).max(tail + manager_tail)
+        MIN_ANSWER_TIMEOUT + peer.get_max_frame_delay() + (floor * 3).max(tail + manager_tail)
     }
 
     /// Returns whether `peer` has left the read of `arrival`, or a probe, unanswered for that long.

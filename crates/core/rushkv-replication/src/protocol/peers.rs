@@ -8,7 +8,7 @@ use rushkv_types::driver::{FrameLane, Host};
 use rushkv_types::frame::{FrameKind, append_frame, append_value};
 use rushkv_types::{Address, ClusterMap, Duration, Instant, Member, StoreId};
 
-use super::frame_pacing::{FrameDelays, FramePacer};
+use super::frame_pacing::{FramePacer, LoopLoad};
 use super::lease::{ClockComparison, LeaseGrantor, LeaseHolder};
 use super::messages::{Envelope, FrameHeader};
 use crate::clock::{Clock, RunTime};
@@ -87,14 +87,10 @@ impl Peer {
         self.route.insert(Box::new(Route { relay, address, local_request_at, remote_request_at }))
     }
 
-    /// Returns how long a frame may wait for the answer to an earlier probe.
+    /// Returns the longest time for which a frame waits for the answer to an earlier probe.
     #[inline]
-    pub fn get_frame_delays(&self, pacing: FramePacing, now: RunTime) -> FrameDelays {
-        FrameDelays::from_round_trips(
-            pacing,
-            self.monitor.window.get_floor(),
-            self.monitor.window.get_tail(now),
-        )
+    pub fn get_max_frame_delay(&self) -> Duration {
+        self.frame_pacer.max_delay
     }
 
     /// Returns whether further entries must wait for a later frame.
@@ -109,7 +105,7 @@ impl Peer {
         if let Some(request) = header.lease_request {
             self.grantor.grant_lease(request, sent_at, clock.now);
         }
-        self.frame_pacer.record_received_frame(echo, header.receiver < header.sender);
+        self.frame_pacer.record_received_frame(echo, header.receiver < header.sender, clock.now);
         let is_renewal = self.holder.accept_grant(header.grant, revision);
         let mut changes = HeaderChanges {
             local_clock_stop: (self.clock_comparison.detect_stop(echo.time, sent_at, clock.now))
@@ -185,6 +181,7 @@ pub(crate) struct Peers {
     queued: Vec<PeerIndex>,
     /// The queued frames that wait for their [`FramePacer`].
     delayed: Vec<PeerIndex>,
+    pub loop_load: LoopLoad,
     bulk_output: Vec<(PeerIndex, Vec<u8>)>,
     frame: Vec<u8>,
 }
@@ -316,7 +313,6 @@ impl Peers {
 
     #[inline]
     pub fn queue_message(&mut self, index: PeerIndex, envelope: &Envelope<'_>) {
-        self.peers[index].frame_pacer.record_message(&envelope.message);
         self.defer_message(index, envelope);
         self.queue_frame(index);
     }
@@ -346,9 +342,10 @@ impl Peers {
         let mut deadline = Instant::NEVER;
         self.queued.append(&mut self.delayed);
         self.queued.retain(|&index| {
-            let peer = &self.peers[index];
-            let delays = peer.get_frame_delays(pacing, clock.run_time);
-            let release_time = peer.frame_pacer.get_release_time(delays, peer.output.len());
+            let peer = &mut self.peers[index];
+            let tail = peer.monitor.window.get_tail(clock.run_time);
+            peer.frame_pacer.update_max_delay(pacing, tail, self.loop_load.is_busy, clock.now);
+            let release_time = peer.frame_pacer.get_release_time(peer.output.len());
             if release_time > clock.now {
                 self.delayed.push(index);
                 deadline = deadline.min(release_time);

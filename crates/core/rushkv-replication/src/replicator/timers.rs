@@ -87,6 +87,7 @@ impl Replicator {
     /// Records a `turn` that has asked for the next one by `deadline`, and tells the managers if the loop lacks CPU time.
     #[inline]
     pub fn measure_starvation(&mut self, host: &mut dyn Host, turn: Range<Instant>, deadline: Instant) {
+        self.context.peers.loop_load.record_turn(&turn);
         let meter = &mut self.context.health.starvation;
         meter.record_turn(turn.start, turn.end, deadline);
         if meter.is_sample_due(turn.end)

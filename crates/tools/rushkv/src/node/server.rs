@@ -104,9 +104,9 @@ struct TuningOptions {
     /// clocks. Use it only on machines that no hypervisor pauses or migrates, and whose clock rates are within 10%.
     #[arg(long, value_name = "MILLISECONDS", value_parser = clap::value_parser!(u32).range(..=MAX_LEASE.as_millis() as i64))]
     lease_period: Option<u32>,
-    /// Which frames to a peer wait for the answer to the previous probe if its link is slow and congested: `reads` (those without
-    /// entries or acknowledgements), `all` (the fewest packets) or `off` (the lowest latency if packets are cheap).
-    #[arg(long, value_name = "FRAMES", value_parser = parse_frame_pacing)]
+    /// When a frame to a peer waits for the answer to the previous probe, which saves packets and adds latency: `auto` (while
+    /// the link is congested or the server is busy), `all` or `off` [default: auto].
+    #[arg(long, value_name = "MODE", value_parser = parse_frame_pacing)]
     frame_pacing: Option<FramePacing>,
     /// The rate below which snapshot copies do not slow down, in bytes per second.
     #[arg(long, value_name = "SIZE", value_parser = parse_rate)]
@@ -145,9 +145,9 @@ struct TuningOptions {
 fn parse_frame_pacing(text: &str) -> anyhow::Result<FramePacing> {
     match text {
         "off" => Ok(FramePacing::Off),
-        "reads" => Ok(FramePacing::Reads),
+        "auto" => Ok(FramePacing::Auto),
         "all" => Ok(FramePacing::All),
-        _ => bail!("expected `reads`, `all` or `off`"),
+        _ => bail!("expected `auto`, `all` or `off`"),
     }
 }
 
