@@ -127,7 +127,7 @@ impl Context {
         self.update_fitness() | self.update_peer_health(max_floor)
     }
 
-    /// Derives the common timeout from the links, and returns their largest normal floor.
+    /// Derives the common timeout and the log's pause from the links, and returns their largest normal floor.
     fn update_common_timeout(&mut self) -> Duration {
         let (now, timeouts) = (self.get_run_time(), &self.settings.timeouts);
         let peers = self.peers.iter_linked().filter(|peer| peer.is_current).map(|peer| &peer.monitor.window);
@@ -136,6 +136,7 @@ impl Context {
         let floors = windows.map(|window| window.get_floor());
         let floor = compute_median(floors.clone());
         self.health.common_timeout = compute_common_timeout(floor, tail, timeouts);
+        self.log.pacer.update_pause(floor, self.health.disk.window.get_floor());
         match compute_max_floor(floors, timeouts.max_failure_timeout) {
             max_floor if max_floor > timeouts.max_failure_timeout => {
                 max_floor.min(self.compute_max_server_floor())

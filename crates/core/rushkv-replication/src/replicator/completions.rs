@@ -35,6 +35,7 @@ impl Replicator {
         }
         let now = context.get_run_time();
         while let Some(latency) = context.log.pop_synced_latency(now) {
+            context.log.pacer.record_sync(context.clock.now);
             // The long turns of a saturated server delay its completions, whatever the disk does.
             context
                 .health

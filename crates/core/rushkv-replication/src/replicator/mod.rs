@@ -381,8 +381,11 @@ impl Replicator {
         let now = context.get_run_time();
         let mut deadline = Instant::NEVER;
         if context.health.failure.is_none() {
-            context.log.file.flush_batch(host);
-            deadline = context.log.file.get_deadline();
+            let resume_time = context.log.pacer.get_resume_time();
+            if context.clock.now >= resume_time {
+                context.log.file.flush_batch(host);
+            }
+            deadline = context.log.file.get_deadline().max(resume_time);
         }
         if context.peers.has_output() {
             let (member, map_revision, report) =

@@ -12,5 +12,6 @@ pub(crate) mod salvage;
 pub(crate) mod shared_log;
 pub(crate) mod stored_map;
 pub(crate) mod superseded;
+pub(crate) mod sync_pacing;
 mod unlisted;
 pub(crate) mod write_limit;

@@ -9,6 +9,7 @@ use rushkv_types::{Duration, EntryId, Epoch, PartitionId, ReplicaId, Version};
 use serde::{Deserialize, Serialize};
 
 use super::stored_map::StoredMap;
+use super::sync_pacing::SyncPacer;
 use crate::clock::RunTime;
 
 /// The header of a log record. The format version is in the catalog's store record.
@@ -44,6 +45,7 @@ pub(crate) struct SyncMark {
 
 pub(crate) struct SharedLog {
     pub file: Log,
+    pub pacer: SyncPacer,
     pub map: StoredMap,
     marks: VecDeque<(BatchNumber, SyncMark)>,
     /// Each unsynced batch, with the time of its first record.
@@ -60,6 +62,7 @@ impl SharedLog {
         Self {
             file,
             map,
+            pacer: SyncPacer::default(),
             marks: VecDeque::new(),
             batches: VecDeque::new(),
             last_generation: 0,
