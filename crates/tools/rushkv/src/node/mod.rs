@@ -217,8 +217,21 @@ impl<'a> NodeProcess<'a> {
             Err(error) => tracing::error!("node failed: {error:#}"),
         }
         self.log_writer.wait_until_written();
+        write_profile();
         // SAFETY: `_exit` has no preconditions. Unlike `exit`, it runs no static destructors of RocksDB, whose
         // threads may still be running, and it does not wait for a stalled disk. Storage is crash-safe.
         unsafe { libc::_exit(i32::from(result.is_err())) }
+    }
+}
+
+/// Writes the counters of the instrumented executable of `scripts/build_optimized`, which `_exit` would discard.
+#[expect(unexpected_cfgs, reason = "only that script sets `writes_profile`")]
+fn write_profile() {
+    #[cfg(writes_profile)]
+    {
+        unsafe extern "C" {
+            safe fn __llvm_profile_write_file() -> libc::c_int;
+        }
+        __llvm_profile_write_file();
     }
 }
