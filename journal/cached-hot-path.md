@@ -60,3 +60,75 @@ wakes a sleeping core, and at that rate it shares them with almost no other read
 
 [The largest gap](../docs/results/performance.md#client-paths) is the proxy with large replies, at about a third of the native rate. Its two threads are saturated, and copy each reply three to five times
 in user space, which is 18 to 29% of their profile. Vectored writes of uncopied replies would save one copy. They were written, but neither tested nor timed, and are not in the product.
+
+## Where the time goes
+
+These are measured on an idle 32-vCPU machine with an older EPYC, with commit dce9c068, which traces each turn and every eighth write. Six servers share nine cores.
+
+| CPU per operation, µs | Floor | 1,000,000 ops/s | Saturated, at 1,170,000 | Redis protocol, 850,000 ops/s |
+|---|---|---|---|---|
+| Kernel, in the loops: sockets and the log | 0.4 | 1.72 | 1.06 | 2.00 |
+| Server: admission, held reads, replies, monitoring | 0.5, with the next row | 0.87 | 0.83 | 1.22 |
+| Parsing and commands | | 0.80 | 0.76 | 0.78 |
+| Store | 0.3, with the next row | 0.64 | 0.63 | 0.61 |
+| Stalls in prefetches | | 0.33 | 0.33 | 0.28 |
+| Replication and log | 0.2 | 0.70 | 0.61 | 0.70 |
+| `memcpy` and `memcmp` | | 0.48 | 0.45 | 0.67 |
+| Allocator | | 0.14 | 0.13 | 0.35 |
+| Clock, driver and other | | 0.35 | 0.27 | 0.48 |
+| **Event loops** | **1.4** | **6.1** | **5.1** | **7.1** |
+| Other threads and managers | 0.9 | 2.7, beside the checkpoint of the preload | 0.5 | 0.5 |
+| **Total** | **2.3** | **8.8** | **5.6** | **7.6** |
+
+Each column is one profile of 3 to 5 s, without a compaction. The floor counts 1,700 cycles of work, 20 overlapped cache misses, 0.05 sends and 0.54 copies of a write per operation.
+
+| Stage of a write at 1,000,000 ops/s, mean in ms | Median write | Slowest 1% | The same for the Redis protocol at 850,000 | Slowest 1% |
+|---|---|---|---|---|
+| From parsing to execution: the round trip of a TTL, and predecessors | 0.62 | 2.9 | 0.58 | 4.8 |
+| Until the slowest member has read the entry | 0.33 | 0.9 | 0.58 | 1.7 |
+| Until its previous log write has ended, and it submits the next | 0.45 | 3.0 | 0.76 | 1.9 |
+| The sync, until the loop notices its end | 0.66 | 2.9 | 0.81 | 1.2 |
+| Until the primary commits | 0.41 | 1.5 | 0.72 | 1.9 |
+| Until the end of that turn | 0.40 | 1.0 | 0.62 | 1.5 |
+| **In the servers** | **2.9** | **12.3** | **4.1** | **12.8** |
+| p50 and p99 at the client | 3.4 | 14.7 | 6.7 | 63 |
+
+A mean turn lasts 470 µs: 260 for requests and commits, 50 for frames, 125 for sends, and 27 for the submission of the log. Its p99 is 1.7 ms.
+
+| What the slowest 1% of the native writes waited for | Share |
+|---|---|
+| A turn of over 2 ms in which a member worked off a backlog | 48% |
+| Seven shorter turns that were each above the mean | 30% |
+| The disk | 21% |
+| The review of all replicas, once per second | 1% |
+| A core: the loops were in the run queue for under 0.1% of the time | None |
+
+So the tail is queueing at loops that are 60% busy with operations, and 100% in episodes. Three quarters of those writes fell into four of 14 seconds, the first two of which had the checkpoint of the preload.
+In two further runs that checkpoint held all writes for 1.0 to 1.7 s, once with evictions. Redis connections spend most of their p99 in the input of a loop that has fallen behind: a request costs a fifth more, and no reads are shared.
+
+## A measurement that resolves 3%
+
+Alternating runs differ by 15% or more, which is why the attempts above showed nothing. In a *paired* run, each build has its own cluster of three servers, the loops of both are pinned to the same three cores,
+and both get their load at the same time. They then meet the same neighbours. Two copies of one build differed by at most 2.6% in user time per operation, and 4% with the kernel's. The script is in commit 22ea2a63.
+
+| Change | CPU per operation in the loops, against the build without it, per pair | Kept |
+|---|---|---|
+| Narrower and earlier prefetches, one pass over a native call, and reused queues (22ea2a63) | Native: -1%, +2% | No. The misses moved into the prefetches |
+| The same, and a ring buffer for replies that are ready before their turn | Redis protocol: -2%, -6% | The ring buffer. The allocator's share of a profile fell from 5.7 to 3.5% |
+| Prefetching the session records of a hot key, and every write of a large commit | `hot-key-writes`, native: -9%, -12%, -10%, -13%. Redis protocol: -3%, -7%. The build had other commits too | Yes |
+| An incremental build, with the trace points | +10%, +10%, +8% | Never time one |
+| Profile-guided optimization | Native: -14%, -1%, -10%. Redis protocol: -7%, -3%. User time alone: -7 to -20% | See below |
+
+## The gaps of the native client
+
+- **`documents`** had no gap. The table of client paths ran the native client first, beside the checkpoints of the preload. Alternating on one cluster, the paths served 125,000 (native), 123,000, 124,000 (native) and 34,000 ops/s,
+  the last during a compaction. Log writes took 7 to 25 ms, so the disk is the limit.
+- **`hot-key-writes`** cost 5.2 µs natively and 3.1 µs over the Redis protocol. A native write also stores its exactly-once record, which doubles its keys. The lookahead skipped those records, because all requests had the same user key.
+
+## What stands in the way
+
+- **No part is large.** After the kernel and `memcpy`, no function exceeds 5.3% of a saturated loop. Even tables of 16 KiB miss the second-level cache, and a better prefetch only moved the stall.
+  Halving the cost needs fewer bytes touched per operation everywhere: a replica has 27 cache lines, and a held read stores its header, its request and its reply.
+- **A write spans five to seven turns.** A p99 of 5 ms needs turns below 0.7 ms in 99% of the time, and so loops that are less than half busy with operations.
+- Not built: a thread for the sends to clients. It would take 84 of 470 µs from a turn, but need 0.6 to 1.7 of the three cores that checkpoints use (calculated), and only connections without TLS can be split.
+- Not built: more polls of the peers than of the clients. With the measured costs per send, the best ratio shortens a write by 5% (calculated).
