@@ -103,8 +103,8 @@ A mean turn lasts 470 µs: 260 for requests and commits, 50 for frames, 125 for 
 | The review of all replicas, once per second | 1% |
 | A core: the loops were in the run queue for under 0.1% of the time | None |
 
-So the tail is queueing at loops that are 60% busy with operations, and 100% in episodes. Three quarters of those writes fell into four of 14 seconds, the first two of which had the checkpoint of the preload.
-In two further runs that checkpoint held all writes for 1.0 to 1.7 s, once with evictions. Redis connections spend most of their p99 in the input of a loop that has fallen behind: a request costs a fifth more, and no reads are shared.
+So the tail is queueing at loops that are 60% busy with operations, and 100% in episodes. Three quarters of those writes fell into four of 14 seconds, two of them directly after the preload.
+In two further runs, writes waited 1.0 to 1.7 s before their execution, once with evictions, probably for the checkpoint of the preload. Redis connections spend most of their p99 in the input of a loop that has fallen behind: an operation costs a fifth more, partly because no reads are shared.
 
 ## A measurement that resolves 3%
 
@@ -114,10 +114,10 @@ and both get their load at the same time. They then meet the same neighbours. Tw
 | Change | CPU per operation in the loops, against the build without it, per pair | Kept |
 |---|---|---|
 | Narrower and earlier prefetches, one pass over a native call, and reused queues (22ea2a63) | Native: -1%, +2% | No. The misses moved into the prefetches |
-| The same, and a ring buffer for replies that are ready before their turn | Redis protocol: -2%, -6% | The ring buffer. The allocator's share of a profile fell from 5.7 to 3.5% |
+| The same, and a ring buffer for replies that are ready before their turn | Redis protocol: -2%, -6% | Only the ring buffer, which was not timed alone. The allocator's share of a profile fell from 5.7 to 3.5% |
 | Prefetching the session records of a hot key, and every write of a large commit | `hot-key-writes`, native: -9%, -12%, -10%, -13%. Redis protocol: -3%, -7%. The build had other commits too | Yes |
 | An incremental build, with the trace points | +10%, +10%, +8% | Never time one |
-| Profile-guided optimization | Native: -14%, -1%, -10%. Redis protocol: -7%, -3%. User time alone: -7 to -20% | See below |
+| Profile-guided optimization, with a twentieth of the keys | Native: -14%, -1%, -10%. Redis protocol: -7%, -3%. User time alone: -7 to -20% | See below |
 
 ## The gaps of the native client
 
@@ -127,8 +127,8 @@ and both get their load at the same time. They then meet the same neighbours. Tw
 
 ## What stands in the way
 
-- **No part is large.** After the kernel and `memcpy`, no function exceeds 5.3% of a saturated loop. Even tables of 16 KiB miss the second-level cache, and a better prefetch only moved the stall.
+- **No part is large.** After the kernel and `memcpy`, no function exceeds 5.3% of a saturated loop. Even loads from a table of 16 KiB stall, and a better prefetch only moved the stall.
   Halving the cost needs fewer bytes touched per operation everywhere: a replica has 27 cache lines, and a held read stores its header, its request and its reply.
-- **A write spans five to seven turns.** A p99 of 5 ms needs turns below 0.7 ms in 99% of the time, and so loops that are less than half busy with operations.
+- **A write spans five to seven turns.** A p99 of 5 ms needs turns below 0.7 ms in 99% of the time, and so loops that are less than half busy with operations (calculated).
 - Not built: a thread for the sends to clients. It would take 84 of 470 µs from a turn, but need 0.6 to 1.7 of the three cores that checkpoints use (calculated), and only connections without TLS can be split.
 - Not built: more polls of the peers than of the clients. With the measured costs per send, the best ratio shortens a write by 5% (calculated).
