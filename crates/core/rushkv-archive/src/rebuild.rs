@@ -159,8 +159,10 @@ impl RestorePlan {
         })?;
         let mut version = self.chain.snapshot.cursor.entry.version;
         visit_objects(store, self.iter_logs(), |name, bytes| {
+            // The writes that a standby has copied together have one version, and are in one object.
+            let previous_version = version;
             for write in decode_object::<Vec<FeedWrite>>(name, bytes)? {
-                if write.version > version && self.time.is_none_or(|time| write.time <= time) {
+                if write.version > previous_version && self.time.is_none_or(|time| write.time <= time) {
                     applier.push_write(write.clears_partition, &write.mutations)?;
                     version = write.version;
                 }

@@ -21,6 +21,7 @@
 
 mod api;
 mod apply;
+mod batch_index;
 mod cache;
 mod chunk;
 mod count_loads;

@@ -6,6 +6,7 @@ use rushkv_commands::{Change, Key, Keyspace, MutationBuffer};
 use rushkv_types::storage::{Engine, REPLICA_PREFIX_BYTES, Scan, StorageResult, is_continued_payload};
 use rushkv_types::{EntryId, ReplicaId, WallTime};
 
+use crate::batch_index::BatchIndex;
 use crate::fragments::FragmentJoiner;
 use crate::layout;
 use crate::payload::{PartitionState, Payload};
@@ -77,19 +78,21 @@ pub struct LogBatch {
     has_write: bool,
     clears_partition: bool,
     mutations: Vec<u8>,
+    index: BatchIndex,
     max_bytes: usize,
     joiner: FragmentJoiner,
 }
 
 impl LogBatch {
     pub(crate) fn new(state: PartitionState, max_bytes: usize) -> Self {
-        let (mutations, joiner) = Default::default();
+        let (mutations, index, joiner) = Default::default();
         Self {
             last_entry: None,
             state,
             has_write: false,
             clears_partition: false,
             mutations,
+            index,
             max_bytes,
             joiner,
         }
@@ -106,6 +109,7 @@ impl LogBatch {
             (self.state, self.has_write) = (payload.state, true);
             self.clears_partition |= payload.clears_partition;
             self.mutations.extend_from_slice(payload.mutations);
+            self.index.push_write(&payload);
         }
         if !is_continued_payload(bytes) {
             self.last_entry = Some(entry);
@@ -118,7 +122,7 @@ impl LogBatch {
         let payload = Payload {
             state: self.state,
             clears_partition: self.clears_partition,
-            mutations: &self.mutations,
+            mutations: &self.index.prepend_to(&self.mutations),
         };
         (payload.encode_payload(), self.state.time)
     }

@@ -5,6 +5,7 @@ use rushkv_types::feed::FeedWrite;
 use rushkv_types::storage::{StorageResult, is_continued_payload};
 use rushkv_types::{EntryId, Version};
 
+use crate::batch_index::visit_writes;
 use crate::fragments::FragmentJoiner;
 use crate::payload::Payload;
 
@@ -46,22 +47,23 @@ impl WriteReader {
             self.last_entry = Some(entry);
         }
         let Some(payload) = self.joiner.push_entry(bytes)? else { return Ok(()) };
-        let payload = Payload::decode_payload(&payload)?;
-        self.mutations.clear();
-        for mutation in payload.iter_mutations() {
-            let mutation = mutation?;
-            if mutation.key.keyspace == Keyspace::User && is_selected(mutation.key.name) {
-                self.mutations.push_change(mutation.key, mutation.change);
+        visit_writes(Payload::decode_payload(&payload)?, |payload| {
+            self.mutations.clear();
+            for mutation in payload.iter_mutations() {
+                let mutation = mutation?;
+                if mutation.key.keyspace == Keyspace::User && is_selected(mutation.key.name) {
+                    self.mutations.push_change(mutation.key, mutation.change);
+                }
             }
-        }
-        if payload.clears_partition || !self.mutations.is_empty() {
-            self.writes.push(FeedWrite {
-                version: entry.version,
-                time: payload.state.time,
-                clears_partition: payload.clears_partition,
-                mutations: self.mutations.as_bytes().to_vec().into(),
-            });
-        }
-        Ok(())
+            if payload.clears_partition || !self.mutations.is_empty() {
+                self.writes.push(FeedWrite {
+                    version: entry.version,
+                    time: payload.state.time,
+                    clears_partition: payload.clears_partition,
+                    mutations: self.mutations.as_bytes().to_vec().into(),
+                });
+            }
+            Ok(())
+        })
     }
 }

@@ -4,6 +4,7 @@ mod common;
 
 use std::collections::BTreeMap;
 use std::fs;
+use std::io::{BufRead, BufReader};
 use std::net::{TcpListener, TcpStream};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
@@ -11,7 +12,7 @@ use std::time::UNIX_EPOCH;
 
 use anyhow::{Context, ensure};
 use common::secure_cluster::SecureCluster;
-use common::{ClusterSettings, TIMEOUT, create_memory_directory, wait_until};
+use common::{ClusterSettings, Process, TIMEOUT, create_memory_directory, wait_until};
 use serde_json::Value;
 
 const USER_COUNT: usize = 12;
@@ -180,6 +181,63 @@ fn bucket_restores_a_hash_key_a_prefix_and_a_whole_cluster_to_a_time_before_a_fa
         assert_eq!(read_users(&target), expected, "{time_option}");
     }
     assert_eq!(target.execute_line("EXISTS rushkv:restore-progress").as_integer(), Some(0));
+}
+
+#[test]
+fn feed_and_archive_of_a_standby_have_each_write_of_a_copied_batch() {
+    let directory = create_memory_directory();
+    let archive = format!("--archive={}", directory.path().display());
+    let create_settings = || ClusterSettings {
+        server_count: 3,
+        manager_count: 1,
+        partition_count: 2,
+        extra_arguments: vec![format!("--server-option={}", &archive[2..])],
+    };
+    let active = SecureCluster::start(create_settings());
+    let standby = active.start_peer(create_settings());
+    active.run_admin_line("changes enable").unwrap();
+    standby.run_admin_line("archive enable --interval 200ms").unwrap();
+    let create_command = |action| {
+        let mut command = active.create_user_command("admin", "standby");
+        command.args([action, "--standby", &standby.list_addresses().join(",")]);
+        command
+    };
+    let wait_for_output = |action, expected| {
+        let check_output = || {
+            let output = create_command(action).output()?;
+            ensure!(
+                output.status.success() && str::from_utf8(&output.stdout)?.contains(expected),
+                "{output:?}"
+            );
+            Ok(())
+        };
+        wait_until(TIMEOUT, check_output).unwrap()
+    };
+    let copy_writes = || {
+        let _agent = Process(create_command("replicate").spawn().unwrap());
+        wait_for_output("status", "lack 0 log entries");
+    };
+    wait_for_output("attach", "");
+    copy_writes();
+    wait_for_archive(&standby, &archive);
+    write_users(&active, "first");
+    let (earlier_state, time) = (read_users(&active), wait_for_archive(&standby, &archive));
+    write_users(&active, "second");
+    copy_writes();
+
+    let mut command = standby.create_user_command("admin", "changes");
+    command.args(["--from-start", "--prefix={user:0}:name"]).stdout(Stdio::piped());
+    let mut consumer = Process(command.spawn().unwrap());
+    let lines = BufReader::new(consumer.0.stdout.take().unwrap()).lines();
+    let events = lines.map(|line| serde_json::from_str::<Value>(&line.unwrap()).unwrap());
+    // The attachment has flushed each partition.
+    let mut updates = events.filter(|event| event["op"] != "flush");
+    for expected in ["first", "second"] {
+        assert_eq!(updates.next().unwrap()["value"], expected);
+    }
+    wait_for_archive(&standby, &archive);
+    active.run_admin_line(&format!("archive restore {archive} --time {time} --apply")).unwrap();
+    assert_eq!(read_users(&active), earlier_state);
 }
 
 /// Returns the first object in the directory `kind` of partition 0.

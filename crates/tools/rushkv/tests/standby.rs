@@ -4,27 +4,20 @@ mod common;
 
 use std::io::{BufRead, BufReader, Read, Write};
 use std::net::{TcpListener, TcpStream};
-use std::process::{Child, Command, Stdio};
+use std::process::{Command, Stdio};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use anyhow::{Context, Result, ensure};
 use common::secure_cluster::SecureCluster;
-use common::{BINARY, Cluster, ClusterSettings, PlainClient, Role, TIMEOUT, TestCluster, wait_until};
+use common::{
+    BINARY, Cluster, ClusterSettings, PlainClient, Process, Role, TIMEOUT, TestCluster, wait_until,
+};
 use rushkv_chaos::{ChaosReport, Recorder, RecorderSettings};
 use rushkv_check::history::CheckSettings;
 use rushkv_client::{Client, ClientConfig, Reply};
 use serde_json::Value;
 
 const PARTITION_COUNT: u32 = 8;
-
-/// Dropping it kills the process.
-struct Process(Child);
-
-impl Drop for Process {
-    fn drop(&mut self) {
-        _ = (self.0.kill(), self.0.wait());
-    }
-}
 
 fn create_settings() -> ClusterSettings {
     ClusterSettings {

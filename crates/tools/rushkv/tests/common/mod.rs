@@ -9,6 +9,7 @@ pub mod secure_cluster;
 
 use std::ops::{Deref, DerefMut};
 use std::path::Path;
+use std::process::Child;
 use std::time::Duration;
 
 pub use rushkv_chaos::{Cluster, ClusterSettings, Role, wait_until};
@@ -26,6 +27,15 @@ const DIRECTORY_PREFIX: &str = "rushkv-test-";
 const TMPFS_PATH: &str = "/dev/shm";
 /// Exceeds the data of all tests of one binary. The default tmpfs of a container has only 64 MiB.
 const MIN_TMPFS_FREE_BYTES: u64 = 8 << 30;
+
+/// Dropping it kills the process.
+pub struct Process(pub Child);
+
+impl Drop for Process {
+    fn drop(&mut self) {
+        _ = (self.0.kill(), self.0.wait());
+    }
+}
 
 /// Creates a temporary directory in tmpfs, or on the disk if tmpfs has less than [`MIN_TMPFS_FREE_BYTES`] free.
 ///
