@@ -92,7 +92,7 @@ class Pair:
             for index in range(2)
         ]
         for cluster in self.clusters:
-            cluster.run_admin("changes", "enable")
+            cluster.run_admin("changes", "enable", f"--max-size={arguments.max_log_size}")
         self.addresses = [
             self.clusters[0].address,
             add_relays(self.clusters[1], arguments.round_trip_ms, stack),
@@ -135,22 +135,21 @@ def read_result(load: subprocess.Popen[str]) -> Any:
 
 def measure_lag(pair: Pair, agent: Node) -> None:
     groups: Sequence[Sequence[Node]] = [pair.clusters[0].servers, pair.clusters[1].servers, [agent]]
-    start_seconds = [sum(read_thread_seconds(nodes).values()) for nodes in groups]
+    start_seconds = [read_thread_seconds(nodes) for nodes in groups]
     load, lags = pair.start_load(pair.arguments.rate, pair.arguments.duration), []
     while load.poll() is None:
         time.sleep(0.25)
         lags.append(round(fetch_metrics([agent])["standby_lag_seconds"] * 1000))
-    cores = [
-        round((sum(read_thread_seconds(nodes).values()) - start) / pair.arguments.duration, 2)
-        for nodes, start in zip(groups, start_seconds, strict=True)
-    ]
     lags.sort()
-    print(
-        f"lag of the worst partition in ms: median {lags[len(lags) // 2]}, p90 {lags[len(lags) * 9 // 10]}, max {lags[-1]}"
-    )
-    print(
-        f"cores of the active side, the standby and the agent: {cores}; load: {format_latency(read_result(load))}"
-    )
+    percentiles = " / ".join(str(lags[len(lags) * percent // 100]) for percent in (50, 90, 99))
+    print(f"lag of the worst partition, p50 / p90 / p99: {percentiles} ms")
+    print(f"load: {format_latency(read_result(load))}")
+    for side, nodes, start in zip(("active side", "standby", "agent"), groups, start_seconds, strict=True):
+        cores = {
+            name: round((seconds - start[name]) / pair.arguments.duration, 2)
+            for name, seconds in read_thread_seconds(nodes).items()
+        }
+        print(f"cores of the {side}:", {name: count for name, count in cores.items() if count})
 
 
 def measure_switchovers(pair: Pair) -> None:
@@ -187,6 +186,7 @@ def main() -> None:
     parser.add_argument("--round-trip-ms", type=float, default=80)
     parser.add_argument("--rate", type=int, default=150_000)
     parser.add_argument("--switch-rate", type=int, default=20_000, help="the rate during the switchovers")
+    parser.add_argument("--max-log-size", default="512MiB", help="the retained log of each partition")
     parser.add_argument("--duration", type=int, default=20)
     arguments = parser.parse_args()
     os.environ["RUSHKV"] = arguments.binary

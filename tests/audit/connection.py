@@ -2,6 +2,7 @@
 
 import binascii
 import socket
+import ssl
 from collections.abc import Sequence
 from typing import Any, ClassVar
 
@@ -22,13 +23,16 @@ def encode_command(command: Command) -> bytes:
 
 
 class Connection:
-    # The password of the user `default`, for a cluster that runs with --credentials and --plaintext.
+    # The password of the user `default`, for a cluster that runs with --credentials.
     password: ClassVar[str | None] = None
+    tls_context: ClassVar[ssl.SSLContext | None] = None
 
     def __init__(self, address: str, timeout_seconds: float = 60) -> None:
         host, port = address.rsplit(":", 1)
         self.socket = socket.create_connection((host, int(port)), timeout_seconds)
         self.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        if self.tls_context:
+            self.socket = self.tls_context.wrap_socket(self.socket, server_hostname=host)
         self.reader = self.socket.makefile("rb")
         if self.password:
             reply = self.execute_command("AUTH", self.password)
