@@ -30,3 +30,8 @@ The history checker gives each field a deadline interval, and tries every choice
 It is not run against Valkey, whose `HLEN` counts an expired field until that is reclaimed.
 
 It found a wrong answer in 18 runs of its first few hundred: a key scan returned a hash after the deadline of its last field. The scan dropped the value of each header to save memory, and with it the deadlines.
+
+## Events
+
+Because a hash whose fields have all expired takes the path of an expired key, it also sent that key's event, `expired`. Valkey sends `hexpired` and `del`, so a subscriber of hash events missed the last field.
+The header shows which deadline came first. Only the part of Valkey's suite that external servers normally skip tests this.

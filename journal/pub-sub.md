@@ -14,7 +14,7 @@ The rejections on this page are by reasoning, unless they have numbers.
 |---|---|
 | A message path of its own, without a commit | The lowest latency. But it needs its own routing, order and forwarding, and without a record the proxy can only lose or duplicate a message at a failover |
 | Messages in the log, sent by every member | The payload is written three times, and subscribers must remove duplicates |
-| **A write without mutations, in the slot of the channel** | Chosen. Routes, pipelines, permissions, limits and exactly-once retries exist. A direct `PUBLISH` waits for a confirmation, and one through the proxy for the commit of its retry record |
+| **A write without mutations, in the slot of the channel** | Chosen. Routes, pipelines, permissions, limits and exactly-once retries exist. A `PUBLISH` through the proxy waits for the commit of its retry record. A direct one [no longer waits](#where-the-time-goes) for a confirmation |
 
 An execution lists its messages beside its mutations, so a request that restarts, aborts or is repeated from its record publishes nothing. They leave with the reply.
 
@@ -32,7 +32,11 @@ That keeps the order only if the publisher waits, so a connection does not start
 A server's own hub reaches all servers, itself included, through the tunnels of forwarding. So the proxy and the server run one state machine, at the cost of a loopback hop.
 Outboxes hold references to one encoding of a message, so 8 MiB to 300 subscribers raised no process above 162 MB (measured, one run).
 
-In RESP3, Valkey sends a connection's own message after the reply to its `PUBLISH`. Doing so here would need either one publishing request at a time, or messages that wait behind a blocked command. It was left out.
+In RESP3, Valkey sends a connection's own message after the reply to its `PUBLISH`. This was first left out, because it seemed to need one publishing request at a time, or messages that wait behind a blocked command.
+It needs neither: once a message arrives while such a request is unanswered, the connection starts no further command until it has its replies and the message.
+
+After a switchover, a server that leads an inactive partition names it in its answer to each heartbeat of a server's hub, which closes the subscribers concerned. Refusing `SUBSCRIBE` was rejected: libraries do not repeat it,
+and would be silent after a switch back. Proxies are not told, because their subscribers would reconnect before the proxy has found the active side.
 
 ## Notifications
 
@@ -50,34 +54,65 @@ The sweep took over 5 s to find one expired key among 64 idle partitions, so a p
 
 The swarm catches the planted bugs, a hub without the epoch check and the release of an uncommitted request, after 12 and 2 seeds.
 
-## Measurements
+## Where the time goes
 
-The [only run](../docs/results/performance.md#pubsub), on a busy machine, reached two million deliveries/s and missed the latency target.
-A rolling restart lost 0 of 1,559 messages in one run, and 1 of 1,533 in another.
-The cost while nobody subscribes is not measured, and `benchmarks/pubsub.py faults` has never run.
+All figures are measured by `benchmarks/pubsub.py`, in runs of 3 s without a missing message. Three servers and the proxy have nine cores. Six channels have 20 subscribers each, and `SPUBLISH` sends 100 bytes.
+No other process used those cores, but the hypervisor withheld up to 16% of their time (steal time), and other programs used the disk.
+
+The first runs, on five cores beside compilers, had a p99 of 28 to 65 ms at two million deliveries/s. Most of that was the machine: the same build had 5 ms on its own cores.
+
+At that rate the loops are busy 85% of the time. Half of the CPU time is `send` to subscribers, and 40% of that wakes them; the hub's largest function has 2%. A turn writes once to each of its 40 subscribers,
+so the load sets the batch size and hardly the latency. That is a number of such turns. A direct message took four, on three servers: the probe, the answers of both backups, the release, and the hub.
+So a stall of any loop delayed all channels. The confirmation protected nothing, because `PUBLISH` reads no data, and hubs drop the messages of a former primary. Like any write, it still needs a lease that is under 40 ms old.
+
+| Direct, two million deliveries/s, alternating | Median, ms | p99, ms | Steal time, % |
+|---|---|---|---|
+| With the confirmation | 0.9, 1.5, 1.8, 1.0, 3.7, 2.6 | 5.1, 7.9, 8.6, 6.9, 14, 14 | 0.9, 1.5, 0.7, 1.1, 15, 9 |
+| Without it (c7be1aac) | 0.8, 0.8, 0.8, 0.9, 0.7, 0.8 | 2.0, 2.1, 2.4, 3.2, 2.1, 2.3 | 1.9, 2.1, 2.0, 6.3, 2.1, 5.2 |
+
+The cost: a primary that is cut off acknowledges messages for up to 40 ms, which remote subscribers do not get. Without I/O threads, the p99 was 12 to 14 ms in three disturbed runs, so they are not the cause.
+
+| Afterwards, alternating | Median, ms | p99, ms | Steal time, % |
+|---|---|---|---|
+| Direct | 0.6 to 1.4 | 1.7, 2.3, **6.6, 10**, 1.3, 2.4 | 2.1, 3.2, 16, 14, 0.9, 4.5 |
+| Proxy | 1.2 to 3.4 | 4.5, 2.1, **9.8, 7.0, 7.2**, 4.7 | 2.0, 0.1, 5.0, 2.5, 3.4, 3.0 |
+| Valkey Cluster | 0.5 to 1.1 | 1.9, 2.7, 2.0, 1.7, 1.5, 1.2 | 0.6, 3.3, 0.6, 0.4, 0.3, 0.2 |
+
+The proxy meets the target of 5 ms only on a quiet machine. Its messages wait for the commit of their retry record, and so for three servers and their syncs. With the data in memory, the p99 was 7 to 28 ms against 8 to 38 on the disk,
+both on a disturbed machine, so the disk's share is not established. Without the record, the proxy could not repeat a message, and a freeze would lose all that are sent until its detection. That was not built.
+
+With `pubsub.py faults` at 100,000 deliveries/s through the proxy, the longest gap was 38, 39 and 36 ms after a kill, and 136, 134 and 140 ms after a freeze. Each fault lost 20 to 80 deliveries, which are 1 to 4 messages.
+A rolling restart lost 0 of 1,559 messages in one run, and 1 of 1,533 in another, before the changes of the next sections. The cost while nobody subscribes is not measured.
+
+## Relayed messages can still be overtaken
+
+`known_issue_slow_relay_is_overtaken` shows it. No option is built.
+
+| Option | Objection |
+|---|---|
+| The relay has a deadline in wall time, and a reply from a retry record waits for it too | While two clocks differ by 500 ms, every relayed message is dropped. So is each that waits for a slow commit or failover |
+| The reply waits for its relay without a limit | A committed write gets `UNCERTAIN` because another partition is down. A successor still answers a retry too early |
+| The log has the pending relay, and a successor repeats it under an id from its version | Correct for a failover, but a new format, and it has the first objection of the previous row |
 
 ## Compatibility
 
-Through the proxy, 19 of the 27 application checks pass, against 6 in release 0.3.0. Seven of the others need several slots in one request, and one needs client tracking.
+Of the 27 application checks, Valkey 9.1.0 passes 19 as a cluster of one node. A server that leads all slots passes the same ones except client-side caching, and the proxy also express-session.
+The other seven need several slots in one request. Plain clients at one of several primaries get `MOVED`.
 
-Of Valkey 9.1.0's tests, `pubsub.tcl` passes 27 of 34 and `pubsubshard.tcl` 9 of 10, without those that need `maxmemory` or a replica. Five failures send `CLIENT REPLY`, and three expect a reply before the connection's own message.
+Valkey 9.1.0's suite ran in its external cluster mode, at such a server and through the proxy, with the same results unless the table has two. It omits the tests that need `DEBUG`, a replica, a restart or `maxmemory`.
+`FUNCTION`, the `CONFIG` of encodings and the assertions on `keys_with_volatile_items` and most on `expired_fields` were stubbed. One test of `CLIENT PAUSE` and one that fuzzes the encoding of a HyperLogLog were skipped.
 
-## Delivery latency at a79fa6c6
+| File | Passed | Failures |
+|---|---|---|
+| `pubsub`, with keyspace events | 33 of 34 | `UNSUBSCRIBE` inside `MULTI` is refused. The test's own comment calls Valkey's reply broken |
+| `pubsubshard` | 9 of 9 | |
+| `stream` | 71 of 73 | Both set `stream-node-max-entries` |
+| `stream-cgroups` | 55 of 57; proxy 54 | `INFO` lacks `total_blocking_keys` and `errorstats`. The proxy serves blocked clients in no fixed order |
+| `hashexpire` | 295 of 328 | 17 compute with `expired_fields`. 12 use two slots or `MOVE`. One each needs `SYNC`, `OBJECT ENCODING`, `keys_with_volatile_items`, and command statistics that can be reset, which the proxy lacks altogether |
+| `bitops`, `bitfield` | 49 of 50, 18 of 18 | One reads `rdb_changes_since_last_save` |
+| `hyperloglog` | 17 of 25 | Seven need `PFDEBUG` or `PFSELFTEST`. One reads the byte of the cached count |
 
-`benchmarks/pubsub.py rates`: three servers on five cores, which compilers also used. Six channels have 20 subscribers each, and `SPUBLISH` sends 100 bytes.
-Each row is one run of 3 s, in which no message was missing. Such noisy runs do not rank the systems.
-
-| Path | Deliveries/s | Median | p99 |
-|---|---|---|---|
-| Direct | 500,000 | 4.8 | 15 |
-| Direct | 2,000,000 | 12 | 65 |
-| Proxy | 500,000 | 5.8 | 19 |
-| Proxy | 2,000,000 | 9.6 | 28 |
-| Valkey Cluster | 500,000 | 0.76 | 5.0 |
-| Valkey Cluster | 2,000,000 | 407 | 669 |
-
-These runs **miss the target**, a p99 under 5 ms at two million deliveries/s. Its nine idle cores are not measured.
-Delivery resumes within 200 ms of a crash in the simulator; with real processes that is not measured.
+The suite found four gaps: `CLIENT REPLY`, the order of a connection's own message, `blocked_clients` at the proxy, and [a wrong event](field-expiry.md#events).
 
 ## Messages lost in a drain
 

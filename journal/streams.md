@@ -27,7 +27,7 @@ and `XREADGROUP`, which cannot help any. `$` is replaced by an id at the first w
 
 ## Measurements
 
-Measured with `benchmarks/streams.py`: one primary and two replicas on five cores, 100-byte values, 1,000 streams, closed loop, 2 s per cell, on a machine with a load average above 40.
+Measured with `benchmarks/streams.py rates` of a79fa6c6: one primary and two replicas on five cores, 100-byte values, 1,000 streams, closed loop, 2 s per cell, on a machine with a load average above 40.
 Valkey 9.1.0 has `appendfsync always`, and `WAITAOF 1 2` ends each pipeline. Each cell has two runs, before and after the first fix above: thousands of `XADD`/s, and p99 in ms.
 
 | Clients × pipeline | RushKV | Valkey |
@@ -59,3 +59,40 @@ the ids of a stream hardly differ, and now compares 24. And 44 elements of read-
 
 With those and the cheaper table reader, measured only together on idle cores, a random page costs 32, 32 and 43 µs against 6.6 to 9.4 for 1,000 entries. That is 4.5 times, and still misses the target.
 That build had no limit on the immediate loads of a turn. With the limit, one run on another machine gave 43 to 50 µs against 10 to 16. A load from the page cache alone costs about as much as a cached page, so twice the cost would leave nothing for the cache's bookkeeping.
+
+### Pages that bypass the cache
+
+Merging a page and evicting it looked like half of its cost. In 7bda5949, 15 of 16 immediate loads served their read without entering the cache. On the primary, a random page of a stream with ten million entries of 50 bytes
+then took 33, 39, 31, 30, 31 and 33 µs, against 31, 24, 44, 46, 35 and 40 (measured, alternating, after restarts), and 5 to 7 at 1,000 entries. That is within the noise, so it was reverted.
+
+The guess was wrong because the profile is flat: 23% is the table reader and its system calls, 17% the store, 27% copies, comparisons and allocations, and 17% the rest of the kernel. The first part alone, 7 µs, exceeds the whole allowance of one cached page.
+
+CPU time of all three servers per command in µs, from `benchmarks/streams.py --value-bytes 50` (measured, three runs):
+
+| Case | Pipeline | 1,000 entries | 10 million |
+|---|---|---|---|
+| Append with `MAXLEN ~` | 100 | 10 to 14 | 9 to 22 |
+| Last page | 100 | 6.5 to 9.0 | 10 to 12 |
+| Random page | 100 | 5.3 to 9.0 | **28 to 33** |
+| Append with `MAXLEN ~` | 1 | 378 to 641 | 402 to 725 |
+| Last page | 1 | 182 to 265 | 162 to 297 |
+| Random page | 1 | 187 to 269 | 221 to 355 |
+
+So only pipelined random pages miss the target. A single request is dominated by its packets and its confirmation. The tables were in the page cache; a device read is not measured.
+
+## Open-loop rate of `XADD`
+
+The closed-loop comparison above was unfair to Valkey, whose `WAITAOF` can wait for a second once all clients are blocked: one cell had 12 `XADD`/s. It also used one primary. It is replaced by
+`benchmarks/throughput.py --workload workloads/streams.json`: 100,000 streams with Zipf 0.99, nine cores, three synced copies, 2 s per rate. The cells are the p99 in ms of three alternating runs (measured).
+
+| Offered `XADD`/s | RushKV, six servers | Valkey, three primaries | Valkey, six primaries |
+|---|---|---|---|
+| 50,000 | 2.0 (one run) | 27, 251, 96 | 39, 22, 60 |
+| 100,000 | 4.3, 15, 102 | 25, 649, 8.2 | 7.5, 21, 145 |
+| 150,000 | | Not run, 611, 8.9 | Not run, 25, 472 |
+| 200,000 | 6.6, 3.6, failed | 41, 1,192, 88 | 46, 47, 118 |
+| 300,000 | 6.2, 345, 16 | 50 (one run) | 124 (one run) |
+| 350,000 to 400,000 | Failed in all | 175 (one run) | |
+
+Under a p99 of 10 ms, RushKV reached 300,000, 200,000 and less than 100,000, and Valkey's better configuration 100,000, less than 50,000 and 150,000. So two runs have at least twice the rate, and the third has the opposite.
+The machine's disk and hypervisor were shared, and the generator itself was up to 13 ms late. The target needs a repetition on an idle machine. Without a bound on the latency, Valkey reached the higher rate.
