@@ -6,6 +6,7 @@
 //! divided into checkpoints.
 
 use std::borrow::Cow;
+use std::ops::Range;
 
 use rushkv_commands::{Change, Header, KeyChanges, Keyspace};
 use rushkv_types::ReplicaId;
@@ -103,11 +104,10 @@ pub fn apply_payloads(
 ) -> StorageResult<()> {
     let payloads = join_fragments(payloads.iter().copied())?;
     let sorted = SortedWrites::new(&payloads)?;
-    if sorted.is_cleared {
-        writer.delete_range(layout::build_keyspace_range(replica, Keyspace::User, 0));
-    }
-    if sorted.is_reset {
-        writer.delete_range(layout::build_keyspace_range(replica, Keyspace::Hidden, 0));
+    for (is_cleared, keyspace) in [(sorted.is_cleared, Keyspace::User), (sorted.is_reset, Keyspace::Hidden)] {
+        if is_cleared {
+            delete_stored_keys(engine, layout::build_keyspace_range(replica, keyspace, 0), writer)?;
+        }
     }
     if let Some(state) = sorted.state {
         writer.push_operation(&[&layout::build_state_key(replica)], Some(&state.encode_value()))?;
@@ -126,6 +126,24 @@ pub fn apply_payloads(
             let is_range_deleted = sorted.is_reset || sorted.is_cleared && key.keyspace == Keyspace::User;
             apply_elements(engine, &prefix, &ElementWrites::new(writes), is_range_deleted, writer)?;
         }
+    }
+    Ok(())
+}
+
+/// Deletes `range`, unless it is empty, as before a restore. A range deletion slows the loads and compactions of its shard.
+fn delete_stored_keys(
+    engine: &dyn Engine,
+    range: Range<Vec<u8>>,
+    writer: &mut PartWriter<'_>,
+) -> StorageResult<()> {
+    let (scan, mut has_key) =
+        (Scan { start: &range.start, end: &range.end, is_reverse: false, snapshot: None }, false);
+    let is_complete = engine.scan_until_deletions(scan, &mut |_, _| {
+        has_key = true;
+        false
+    })?;
+    if has_key || !is_complete {
+        writer.delete_range(range);
     }
     Ok(())
 }

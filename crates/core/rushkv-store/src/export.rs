@@ -1,58 +1,72 @@
 //! Reads the user keys of a replica from an engine snapshot as commands, for backups. It runs in jobs.
 
-use std::collections::VecDeque;
-
-use rushkv_commands::{
-    Header, Key, Keyspace, MEMBER_ELEMENTS, export_header, export_members, get_exported_elements,
-};
+use rushkv_commands::{Keyspace, MEMBER_ELEMENTS, export_header, export_members, get_exported_elements};
 use rushkv_types::ReplicaId;
 use rushkv_types::storage::{Engine, Scan, SnapshotId, StorageError, StorageResult};
 
-use crate::layout::{self, ELEMENT_TAG};
+use crate::layout;
 use crate::object::OwnedHeader;
-use crate::scan::{HeaderScan, scan_headers};
+use crate::scan::MAX_SKIPPED_BYTES;
 
-/// One engine scan ends after this many entries or bytes. They also bound the size of one command.
+/// One command ends after this many elements or bytes.
 const PAGE_ENTRIES: usize = 256;
 const PAGE_BYTES: usize = 64 << 10;
 const MAX_QUOTED_NAME_BYTES: usize = 1024;
 
-type Entry = (Vec<u8>, Vec<u8>);
+/// A collection whose export has begun.
+struct OpenCollection {
+    header_key: Vec<u8>,
+    header: OwnedHeader,
+    /// The elements that have been read and not yet exported.
+    page: Vec<(Vec<u8>, Vec<u8>)>,
+    page_bytes: usize,
+    member_count: u64,
+    /// The size of the elements that no command needs.
+    skipped_bytes: usize,
+}
 
-/// The position of an export. Its memory does not depend on the size of a collection.
+/// The position of an export. One scan yields many keys, because the start of a scan costs as much as a hundred entries.
+/// Its memory does not depend on the size of a collection.
 pub struct ExportCursor {
     replica: ReplicaId,
     snapshot: SnapshotId,
-    /// The names and headers that have been read and not yet exported.
-    headers: VecDeque<(Vec<u8>, OwnedHeader)>,
-    /// The position at which the next page of headers starts, or `None` after the last page.
-    next_position: Option<u64>,
-    /// The next element of the first of `headers`, and the number of its members that have been exported.
-    next_element: Vec<u8>,
-    member_count: u64,
+    /// The engine key at which the next scan starts, or `None` after the last one.
+    next_key: Option<Vec<u8>>,
+    collection: Option<OpenCollection>,
     key_count: u64,
     /// Exports the valid members of an inconsistent collection, instead of failing.
     pub tolerates_damage: bool,
 }
 
+impl OpenCollection {
+    fn get_name(&self) -> &[u8] {
+        &self.header_key[layout::NAME_OFFSET..]
+    }
+
+    fn export_page(&mut self, tolerates_damage: bool, output: &mut Vec<u8>) -> StorageResult<()> {
+        if !self.page.is_empty()
+            && export_members(output, self.get_name(), self.header.as_header().object_type, &self.page)
+                .is_err()
+            && !tolerates_damage
+        {
+            return Err(build_key_error(self.get_name(), "has a malformed element"));
+        }
+        self.page.clear();
+        self.page_bytes = 0;
+        Ok(())
+    }
+}
+
 impl ExportCursor {
     /// Returns a cursor at the first key of `replica`. The caller keeps `snapshot` open, and closes it.
     pub fn new(replica: ReplicaId, snapshot: SnapshotId) -> Self {
-        Self {
-            replica,
-            snapshot,
-            headers: VecDeque::new(),
-            next_position: Some(0),
-            next_element: MEMBER_ELEMENTS.start.to_vec(),
-            member_count: 0,
-            key_count: 0,
-            tolerates_damage: false,
-        }
+        let next_key = Some(layout::build_keyspace_range(replica, Keyspace::User, 0).start);
+        Self { replica, snapshot, next_key, collection: None, key_count: 0, tolerates_damage: false }
     }
 
     /// Returns whether every key has been exported.
     pub fn is_finished(&self) -> bool {
-        self.headers.is_empty() && self.next_position.is_none()
+        self.next_key.is_none()
     }
 
     /// Returns the number of keys that have been exported completely.
@@ -62,98 +76,91 @@ impl ExportCursor {
 
     /// Returns the next whole commands. Unless the export is finished, they have at least `chunk_bytes`.
     pub fn read_chunk(&mut self, engine: &dyn Engine, chunk_bytes: usize) -> StorageResult<Vec<u8>> {
-        let mut output = Vec::new();
-        while output.len() < chunk_bytes {
-            if let Some((name, header)) = self.headers.pop_front() {
-                match self.advance_key(engine, &name, header.as_header(), &mut output)? {
-                    true => self.key_count += 1,
-                    false => self.headers.push_front((name, header)),
-                }
-            } else if let Some(cursor) = self.next_position {
-                let step = HeaderScan {
-                    keyspace: Keyspace::User,
-                    cursor,
-                    header_count: PAGE_ENTRIES,
-                    byte_count: PAGE_BYTES,
-                };
-                self.next_position =
-                    scan_headers(engine, (self.replica, self.snapshot), step, |_, name, header| {
-                        self.headers.push_back((name.to_vec(), OwnedHeader::new(header)));
-                        true
-                    })?;
-            } else {
-                break;
+        let (mut output, end) =
+            (Vec::new(), layout::build_keyspace_range(self.replica, Keyspace::User, 0).end);
+        while let Some(start) = self.next_key.clone().filter(|_| output.len() < chunk_bytes) {
+            let scan = Scan { start: &start, end: &end, is_reverse: false, snapshot: Some(self.snapshot) };
+            let mut next_key = Ok(None);
+            engine.scan_range(scan, &mut |key, value| {
+                next_key = self.export_entry((key, value), &mut output, chunk_bytes);
+                matches!(next_key, Ok(None))
+            })?;
+            if matches!(next_key, Ok(None)) {
+                self.finish_collection(&mut output)?;
             }
+            self.next_key = next_key?;
         }
         Ok(output)
     }
 
-    /// Exports the next part of the key `name`, and returns whether it was the last part.
-    fn advance_key(
+    /// Returns the key at which a new scan must start, if the current one ends here.
+    fn export_entry(
         &mut self,
-        engine: &dyn Engine,
-        name: &[u8],
-        header: Header<'_>,
+        (key, value): (&[u8], &[u8]),
         output: &mut Vec<u8>,
-    ) -> StorageResult<bool> {
-        if header.member_count > 0 {
-            let mut prefix = Vec::new();
-            layout::write_header_key(
-                &mut prefix,
-                self.replica,
-                Key::from_user(name),
-                layout::compute_position(name),
-            );
-            prefix.push(ELEMENT_TAG);
-            let [start, end] = [&self.next_element, get_exported_elements(header.object_type).end]
-                .map(|bound| [&prefix, bound].concat());
-            let (elements, next_element) = self.read_page(engine, &start, &end, prefix.len())?;
-            if !elements.is_empty()
-                && export_members(output, name, header.object_type, &elements).is_err()
-                && !self.tolerates_damage
-            {
-                return Err(build_key_error(name, "has a malformed element"));
+        chunk_bytes: usize,
+    ) -> StorageResult<Option<Vec<u8>>> {
+        let (name, element) = layout::split_object_key(key)?;
+        let Some(element) = element else {
+            self.finish_collection(output)?;
+            if output.len() >= chunk_bytes {
+                return Ok(Some(key.to_vec()));
             }
-            self.member_count +=
-                elements.iter().filter(|(name, _)| MEMBER_ELEMENTS.contains(&&name[..])).count() as u64;
-            if let Some(next_element) = next_element {
-                self.next_element = next_element;
-                return Ok(false);
-            }
-            self.next_element = MEMBER_ELEMENTS.start.to_vec();
-            let member_count = std::mem::take(&mut self.member_count);
-            if member_count != header.member_count && !self.tolerates_damage {
-                return Err(build_key_error(
-                    name,
-                    &format!("has {member_count} members, expected {}", header.member_count),
-                ));
+            self.start_key(key, value, output)?;
+            return Ok(None);
+        };
+        let Some(collection) = self.collection.as_mut().filter(|collection| collection.get_name() == name)
+        else {
+            return Ok(None);
+        };
+        let elements = get_exported_elements(collection.header.as_header().object_type);
+        if !elements.contains(&element) {
+            collection.skipped_bytes += key.len() + value.len();
+            let is_seek_due = element >= elements.end && collection.skipped_bytes > MAX_SKIPPED_BYTES;
+            return Ok(is_seek_due.then(|| layout::build_prefix_end(&collection.header_key)));
+        }
+        if collection.page.len() >= PAGE_ENTRIES || collection.page_bytes >= PAGE_BYTES {
+            collection.export_page(self.tolerates_damage, output)?;
+            if output.len() >= chunk_bytes {
+                return Ok(Some(key.to_vec()));
             }
         }
-        export_header(output, name, &header);
-        Ok(true)
+        collection.member_count += u64::from(MEMBER_ELEMENTS.contains(&element));
+        collection.page_bytes += element.len() + value.len();
+        collection.page.push((element.to_vec(), value.to_vec()));
+        Ok(None)
     }
 
-    /// Returns the first entries of `start..end` and the key after them, without `prefix_bytes` of each key.
-    fn read_page(
-        &self,
-        engine: &dyn Engine,
-        start: &[u8],
-        end: &[u8],
-        prefix_bytes: usize,
-    ) -> StorageResult<(Vec<Entry>, Option<Vec<u8>>)> {
-        let (mut entries, mut byte_count, mut next_key) = (Vec::new(), 0, None);
-        let scan = Scan { start, end, is_reverse: false, snapshot: Some(self.snapshot) };
-        engine.scan_range(scan, &mut |key, value| {
-            let key = key[prefix_bytes..].to_vec();
-            if entries.len() >= PAGE_ENTRIES || byte_count >= PAGE_BYTES {
-                next_key = Some(key);
-                return false;
-            }
-            byte_count += key.len() + value.len();
-            entries.push((key, value.to_vec()));
-            true
-        })?;
-        Ok((entries, next_key))
+    fn start_key(&mut self, header_key: &[u8], value: &[u8], output: &mut Vec<u8>) -> StorageResult<()> {
+        let header = layout::decode_header(value)?;
+        if header.member_count == 0 {
+            export_header(output, &header_key[layout::NAME_OFFSET..], &header);
+            self.key_count += 1;
+        } else {
+            self.collection = Some(OpenCollection {
+                header_key: header_key.to_vec(),
+                header: OwnedHeader::new(header),
+                page: Vec::new(),
+                page_bytes: 0,
+                member_count: 0,
+                skipped_bytes: 0,
+            });
+        }
+        Ok(())
+    }
+
+    fn finish_collection(&mut self, output: &mut Vec<u8>) -> StorageResult<()> {
+        let Some(collection) = &mut self.collection else { return Ok(()) };
+        collection.export_page(self.tolerates_damage, output)?;
+        let (name, header) = (collection.get_name(), collection.header.as_header());
+        if collection.member_count != header.member_count && !self.tolerates_damage {
+            let problem =
+                format!("has {} members, expected {}", collection.member_count, header.member_count);
+            return Err(build_key_error(name, &problem));
+        }
+        export_header(output, name, &header);
+        (self.collection, self.key_count) = (None, self.key_count + 1);
+        Ok(())
     }
 }
 

@@ -23,7 +23,7 @@ const MAX_EXPIRED_KEYS_PER_STEP: usize = 128;
 const MAX_PURGE_BYTES_PER_STEP: usize = if cfg!(test) { 4 << 10 } else { 128 << 10 };
 /// A scan reads this many bytes of the elements of a collection before it seeks past them. A seek reads a block of
 /// every sorted run.
-const MAX_SKIPPED_BYTES: usize = if cfg!(test) { 256 } else { 32 << 10 };
+pub(crate) const MAX_SKIPPED_BYTES: usize = if cfg!(test) { 256 } else { 32 << 10 };
 /// The limits of [`RecentWrites::from_cache`], which runs on the event loop.
 const MAX_COPIED_HEADERS: u64 = 512;
 const MAX_COPIED_NAME_BYTES: usize = 64 << 10;
