@@ -114,6 +114,7 @@ impl RocksEngine {
         };
         engine.table_monitor = TableMonitor::start(engine.borrow_database())?;
         engine.tables.set_database(Some(engine.borrow_database()));
+        engine.tables.open_tables();
         let compactor = Compactor::start(
             engine.borrow_database(),
             settings,

@@ -50,7 +50,7 @@ pub(super) enum ReadMode<'a> {
 static FILE_COUNT: AtomicU64 = AtomicU64::new(0);
 
 /// The position of a block, without its trailer.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 pub(super) struct BlockHandle {
     pub offset: usize,
     pub length: usize,
@@ -314,6 +314,15 @@ impl BlockCursor {
     #[inline]
     pub fn get_value(&self) -> &[u8] {
         &self.block[self.value.clone()]
+    }
+
+    pub fn get_block_bytes(&self) -> usize {
+        self.block.len()
+    }
+
+    /// Replaces the block with an equal one. While it is empty instead, only the key can be read.
+    pub fn replace_block(&mut self, block: Bytes) {
+        self.block = block;
     }
 
     /// Returns the key without its suffix. The block must be one of data or of range deletions.

@@ -73,6 +73,8 @@ impl BlockBuilder {
 
     #[inline]
     pub fn push_value(&mut self, value: &[u8]) {
+        // The buffer of a large value must not double for the restart points.
+        self.bytes.reserve(value.len() + size_of::<u32>() * (self.restart_offsets.len() + 2));
         self.bytes.extend_from_slice(value);
     }
 

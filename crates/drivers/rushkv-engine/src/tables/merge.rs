@@ -2,11 +2,16 @@
 
 use std::path::PathBuf;
 
+use bytes::Bytes;
+
 use super::block::{
-    BlockCursor, BlockFile, BlockHandle, DELETION_TYPE, KEY_SUFFIX_BYTES, SequentialReader, VALUE_TYPE,
-    visit_index_entries,
+    BlockCursor, BlockFile, BlockHandle, DELETION_TYPE, KEY_SUFFIX_BYTES, ReadMode, SequentialReader,
+    VALUE_TYPE, visit_index_entries,
 };
 use super::table::TableDescription;
+
+/// A run that waits for others frees a block of this size, and reads it again. So a merge holds one large value at a time.
+const MIN_RELEASED_BLOCK_BYTES: usize = if cfg!(test) { 32 << 10 } else { 2 << 20 };
 
 /// A key, its sequence number, and its value unless it is a deletion.
 type Entry<'a> = (&'a [u8], u64, Option<&'a [u8]>);
@@ -73,6 +78,8 @@ struct RunReader<'a> {
     later_tables: &'a [InputTable],
     table: Option<TableBlocks>,
     entry: BlockCursor,
+    /// The block of `entry`.
+    handle: BlockHandle,
     uses_direct_io: bool,
 }
 
@@ -90,7 +97,8 @@ impl RunReader<'_> {
             if let Some(table) = &mut self.table
                 && let Some(handle) = table.handles.next()
             {
-                self.entry = BlockCursor::new(table.reader.read_block(&table.file, handle)?)?;
+                (self.entry, self.handle) =
+                    (BlockCursor::new(table.reader.read_block(&table.file, handle)?)?, handle);
                 return self.entry.advance_entry()?.then_some(true);
             }
             self.table = None;
@@ -100,7 +108,18 @@ impl RunReader<'_> {
     }
 
     #[inline]
-    fn decode_entry(&self) -> Option<Entry<'_>> {
+    fn release_large_block(&mut self) {
+        if self.entry.get_block_bytes() >= MIN_RELEASED_BLOCK_BYTES {
+            self.entry.replace_block(Bytes::new());
+        }
+    }
+
+    #[inline]
+    fn decode_entry(&mut self) -> Option<Entry<'_>> {
+        if self.entry.get_block_bytes() == 0 {
+            self.entry
+                .replace_block(self.table.as_ref()?.file.read_block(self.handle, &mut ReadMode::Blocking)?);
+        }
         let (key, &suffix) = self.entry.key.split_last_chunk::<KEY_SUFFIX_BYTES>()?;
         let sequence = self.table.as_ref()?.global_sequence.unwrap_or(u64::from_le_bytes(suffix) >> 8);
         match suffix[0] {
@@ -121,6 +140,7 @@ impl RunReader<'_> {
 fn sort_last_reader(readers: &mut [Box<RunReader<'_>>]) {
     let mut index = readers.len() - 1;
     while index > 0 && readers[index - 1].precedes(&readers[index]) {
+        readers[index].release_large_block();
         readers.swap(index - 1, index);
         index -= 1;
     }
@@ -140,9 +160,16 @@ pub(crate) fn merge_tables(
     later_tables.try_for_each(|table| read_description(table, uses_direct_io).map(drop))?;
     let mut readers = Vec::new();
     for (index, later_tables) in runs.iter().enumerate() {
-        let mut reader =
-            RunReader { index, later_tables, table: None, entry: BlockCursor::default(), uses_direct_io };
+        let mut reader = RunReader {
+            index,
+            later_tables,
+            table: None,
+            entry: BlockCursor::default(),
+            handle: BlockHandle::default(),
+            uses_direct_io,
+        };
         if reader.read_next_block()? {
+            reader.release_large_block();
             readers.push(Box::new(reader));
             sort_last_reader(&mut readers);
         }

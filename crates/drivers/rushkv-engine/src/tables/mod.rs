@@ -21,6 +21,7 @@ mod table_set;
 
 use std::collections::HashMap;
 use std::sync::{Arc, Mutex, PoisonError, RwLock};
+use std::thread;
 
 use rushkv_runtime::FetchedBlocks;
 use rushkv_types::storage::{OBJECT_PREFIX_BYTES, Scan, Visit};
@@ -43,6 +44,9 @@ use super::lock_mutex;
 
 /// A scan that does not block, and may run on the event loop, uses at most this many bytes.
 const MAX_FETCHED_BYTES: usize = 256 << 10;
+
+/// An open consists of about six reads that depend on each other.
+const OPENING_THREAD_COUNT: usize = 8;
 
 /// See the module documentation. It keeps the tables open, so [`Self::refresh_tables`] must follow each change of them.
 pub(super) struct TableReader {
@@ -90,6 +94,24 @@ impl TableReader {
         let runs = database.map_or_else(Vec::new, |database| self.list_runs(database, &old_tables));
         let tables = Arc::new(TableSet::new(runs));
         *self.tables.write().unwrap_or_else(PoisonError::into_inner) = tables;
+    }
+
+    /// Opens the tables from the newest run on, while they use little of the budget. After a start, every request is a load,
+    /// and the opens would delay hundreds of them until clients shed further ones.
+    pub fn open_tables(&self) {
+        let tables = self.get_tables();
+        let remaining_tables =
+            Mutex::new(tables.iter_tables().take_while(|_| self.budget.is_mostly_unused()));
+        let open_remaining_tables = || {
+            while let Some(table) = { lock_mutex(&remaining_tables).next() } {
+                table.open_table(&ReadMode::Blocking);
+            }
+        };
+        thread::scope(|scope| {
+            // Loads open the tables if no thread can start.
+            (0..OPENING_THREAD_COUNT)
+                .for_each(|_| _ = thread::Builder::new().spawn_scoped(scope, open_remaining_tables))
+        });
     }
 
     /// Runs an object scan. If it declines, it returns the key from which the scan must continue.

@@ -41,6 +41,11 @@ impl MetadataBudget {
         Self { max_bytes, used_bytes: AtomicUsize::new(0), descriptors, large_index_lock: Mutex::default() }
     }
 
+    /// Returns whether there is room for tables that may belong to backups. Those of the primaries need a third as much.
+    pub fn is_mostly_unused(&self) -> bool {
+        self.used_bytes.load(Ordering::Relaxed) < self.max_bytes / 3
+    }
+
     /// The oldest run is the largest, and so has the coldest partitions. It leaves a quarter to the others.
     fn has_room(&self, is_oldest_run: bool) -> bool {
         self.used_bytes.load(Ordering::Relaxed)
@@ -141,7 +146,7 @@ pub(super) fn get_object_head(key: &[u8]) -> u128 {
     u128::from_be_bytes(key.first_chunk().copied().unwrap_or_else(pad_with_zeros))
 }
 
-/// A table of the database. The first blocking scan opens it, unless it succeeds an open one.
+/// A table of the database. The first blocking scan opens it, unless the start has, or it overlaps an open table.
 pub(super) struct Table {
     pub path: PathBuf,
     pub smallest_key: Vec<u8>,

@@ -152,7 +152,7 @@ fn count_blocks_of_absent_objects(engine: &RocksEngine) -> Option<usize> {
 }
 
 #[test]
-fn one_load_reads_all_filters_of_its_tables_and_of_their_successors() {
+fn one_load_or_a_start_reads_all_filters_of_the_tables_and_of_their_successors() {
     let directory = tempfile::tempdir().unwrap();
     let settings = EngineSettings { checkpoint_bytes: 32 << 20, ..SETTINGS };
     let (engine, mut batch) =
@@ -168,4 +168,6 @@ fn one_load_reads_all_filters_of_its_tables_and_of_their_successors() {
     (0..10).for_each(|_| engine.write_batch(&batch).unwrap());
     run_compaction(&engine).unwrap();
     assert_eq!(count_blocks_of_absent_objects(&engine), Some(0));
+    drop(engine);
+    assert_eq!(count_blocks_of_absent_objects(&open_engine(directory.path()).unwrap()), Some(0));
 }
