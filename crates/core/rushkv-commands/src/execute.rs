@@ -4,7 +4,7 @@ mod batch;
 mod clear;
 mod full_disk;
 
-use rushkv_resp::limits::LimitError;
+use rushkv_resp::limits::{LimitError, check_limit};
 use rushkv_resp::native::{Batch, Envelope};
 use rushkv_resp::{Protocol, ReplyWriter};
 use rushkv_types::{Epoch, Random, Version, WallTime};
@@ -28,6 +28,8 @@ use crate::publications::{Audience, Publication};
 use crate::scripting::{ScriptAccess, ScriptSlot};
 use crate::view::{Key, Miss, View};
 
+/// The least effective [`View::get_max_write_bytes`]. It admits the strings of the largest request.
+const MIN_WRITE_LIMIT_BYTES: usize = 33 << 20;
 /// A command with more arguments announces their cost, because filling a new collection reads nothing.
 const MAX_UNCHARGED_ARGUMENTS: usize = 16;
 const WORK_UNITS_PER_ARGUMENT: u64 = 2;
@@ -275,7 +277,7 @@ impl<'a> Execution<'a> {
 
     #[inline]
     fn run_plain_body(&mut self, body: RequestBody<'_>) -> std::result::Result<(), Miss> {
-        if self.refuse_new_data(body)? { Ok(()) } else { self.run_body(body) }
+        if self.refuse_new_data(body)? { Ok(()) } else { self.run_body(body, false) }
     }
 
     /// Returns the version of the original write if the request is a repetition.
@@ -301,7 +303,7 @@ impl<'a> Execution<'a> {
                 if self.refuse_new_data(body)? {
                     return Ok(None);
                 }
-                self.run_body(body)?;
+                self.run_body(body, true)?;
                 let version = self.environment.get_write_version();
                 let reply = &self.reply.buffer[self.reply_offset..];
                 if reply.is_empty() {
@@ -314,7 +316,6 @@ impl<'a> Execution<'a> {
                         .max(self.environment.now.saturating_add(crate::pop_records::RETENTION_MS)),
                     _ => retain_until,
                 };
-                // The limit of the reply bounds the record, so it does not count as written data.
                 session_slot.put_record(self.mutations, version, retain_until, reply);
             }
         }
@@ -322,7 +323,7 @@ impl<'a> Execution<'a> {
     }
 
     #[inline]
-    fn run_body(&mut self, body: RequestBody<'_>) -> std::result::Result<(), Miss> {
+    fn run_body(&mut self, body: RequestBody<'_>, records_reply: bool) -> std::result::Result<(), Miss> {
         let result = contain_panic(|| match body {
             RequestBody::Command(command) => self.run_command(command, false),
             RequestBody::Transaction { watches, .. } if self.options.has_lost_watch => {
@@ -333,7 +334,7 @@ impl<'a> Execution<'a> {
         });
         match result {
             None => self.refuse_request(PANIC_ERROR),
-            Some(Ok(())) => {}
+            Some(Ok(())) => self.enforce_write_limit(records_reply),
             Some(Err(Abort::Oversized(error))) => self.refuse_request(error),
             Some(Err(Abort::Refused(error))) => self.refuse_request(error),
             Some(Err(Abort::Blocked)) => self.discard_output(),
@@ -346,6 +347,22 @@ impl<'a> Execution<'a> {
             }
         }
         Ok(())
+    }
+
+    /// Refuses the request if its log entry would not fit in the memory of the server, which holds it several times.
+    #[inline]
+    fn enforce_write_limit(&mut self, records_reply: bool) {
+        let reply_bytes = if records_reply { self.reply.buffer.len() - self.reply_offset } else { 0 };
+        let byte_count = self.mutations.as_bytes().len() + reply_bytes;
+        if byte_count > MIN_WRITE_LIMIT_BYTES
+            && let Err(error) = check_limit(
+                "write",
+                byte_count,
+                self.overlay.get_base().get_max_write_bytes().max(MIN_WRITE_LIMIT_BYTES),
+            )
+        {
+            self.refuse_request(error);
+        }
     }
 
     /// Refuses a transaction that may have lost a watch. Only a program that has `watches` expects null.

@@ -212,6 +212,11 @@ pub trait View {
         None
     }
 
+    /// Returns the limit that the memory of the server sets for the mutations of a request, with the reply that it records.
+    fn get_max_write_bytes(&self) -> usize {
+        usize::MAX
+    }
+
     /// Is called after a [`Miss`]. An error refuses the request, because no more data can be loaded for it.
     fn check_load_limit(&self) -> Result<(), LimitError> {
         Ok(())

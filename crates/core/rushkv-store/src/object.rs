@@ -16,6 +16,9 @@ const MAX_SPARE_COUNT: usize = 512;
 /// The allocator's rounding and metadata, per object.
 const ALLOCATION_OVERHEAD_BYTES: usize = 16;
 
+/// A header with a value of this size is encoded in its own allocation, without a copy in the [`Workspace`].
+const MIN_UNBUFFERED_VALUE_BYTES: usize = 256 << 10;
+
 /// A header without its value.
 pub(crate) type HeaderFields = Header<'static>;
 
@@ -229,6 +232,15 @@ impl Object {
 
     fn set_header(&mut self, header: Option<Header<'_>>, workspace: &mut Workspace) {
         self.header_state = if header.is_some() { HeaderState::Present } else { HeaderState::Absent };
+        if let Some(header) = header.filter(|header| header.value.len() >= MIN_UNBUFFERED_VALUE_BYTES) {
+            // The old value is freed first.
+            self.bytes = self.get_name().into();
+            let mut bytes =
+                Vec::with_capacity(self.bytes.len() + size_of::<Header<'_>>() + header.value.len());
+            bytes.extend_from_slice(&self.bytes);
+            header.encode_into(&mut bytes);
+            return (self.bytes, self.spare_length) = (bytes.into(), 0);
+        }
         let encoded = &mut workspace.header_buffer;
         encoded.clear();
         header.inspect(|header| header.encode_into(encoded));

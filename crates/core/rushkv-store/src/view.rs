@@ -20,6 +20,9 @@ use crate::load::{Load, PageRequest, is_loaded_whole};
 use crate::object::Object;
 use crate::partition::WORK_UNITS_PER_MUTATION;
 
+/// A write may have this fraction of the budget of the cache, about an eighth of the memory. It is at once in its request, the
+/// copy for its job, the mutations, the log, the cache and a checkpoint.
+const WRITE_LIMIT_DIVISOR: usize = 5;
 /// The first element misses of an attempt read ahead. A request with more names scattered elements.
 const MAX_READ_AHEAD_LOADS: usize = 4;
 /// A forward scan of at least this many elements first loads no more than its own length.
@@ -53,6 +56,8 @@ pub(crate) struct ViewLimits {
     /// The most loads that one attempt starts. A later attempt finds the remaining misses.
     load_count: usize,
     is_first_attempt: bool,
+    /// See [`View::get_max_write_bytes`].
+    write_bytes: usize,
 }
 
 impl ViewLimits {
@@ -70,6 +75,7 @@ impl ViewLimits {
             loads_whole_scans: false,
             load_count: 4096,
             is_first_attempt: wait_count == 0,
+            write_bytes: settings.memory_bytes / WRITE_LIMIT_DIVISOR,
         }
     }
 
@@ -380,6 +386,10 @@ impl View for CacheView<'_> {
         Some(Box::new(move |script_bytes| {
             reservation.upgrade().inspect(|reservation| reservation.record_usage(0, script_bytes));
         }))
+    }
+
+    fn get_max_write_bytes(&self) -> usize {
+        self.limits.write_bytes
     }
 
     fn check_load_limit(&self) -> Result<(), LimitError> {

@@ -173,7 +173,18 @@ impl ReplicaState {
         let version = self.log.get_last().version;
         let mark = SyncMark { partition: self.partition, generation: self.log_generation, version };
         let byte_count = context.log.append_record(record, payload, mark, context.clock.run_time);
-        context.checkpoint.logged_bytes += byte_count;
+        let checkpoint = &mut context.checkpoint;
+        if matches!(record, LogRecord::Append { .. }) && is_continued_payload(payload) {
+            let ended_bytes = checkpoint.incomplete_writes.record_entry(
+                self.partition,
+                version,
+                byte_count,
+                context.clock.run_time,
+            );
+            checkpoint.record_ended_write(ended_bytes, &context.settings);
+        } else {
+            checkpoint.logged_bytes += byte_count;
+        }
         self.is_dirty = true;
     }
 

@@ -126,6 +126,9 @@ impl Replicator {
         if let Some(log_position) = state.stored_position.take() {
             self.context.log.file.trim_segments(host, log_position);
         }
+        let get_commit_version = |partition| Some(self.replicas.get(partition)?.state.commit_version);
+        let ended_bytes = state.incomplete_writes.remove_ended_writes(now, get_commit_version);
+        state.record_ended_write(ended_bytes, &self.context.settings);
         if matches!(state.stage, Stage::Idle) && state.is_due(now, &self.context.settings) {
             self.log_deferred_map();
             let (log_position, batch) = self.context.log.file.mark_position();

@@ -41,7 +41,7 @@ pub(crate) struct LogStart {
 }
 
 #[derive(Debug, Serialize, Deserialize)]
-pub(crate) enum ReplicaRecord {
+pub(crate) enum ReplicaRecord<Payload = ByteBuf> {
     /// The replica's keys are a snapshot. Recovery deletes them unless the log installs them. From format version 4 on, all
     /// pieces of the snapshot are durable.
     Staging,
@@ -50,7 +50,7 @@ pub(crate) enum ReplicaRecord {
         applied: EntryId,
         recovery_epoch: Epoch,
         /// The entries after `applied`. Keeping them here means that no partition pins the log.
-        tail: Vec<(Epoch, ByteBuf)>,
+        tail: Vec<(Epoch, Payload)>,
     },
     /// A log replica. Its keys hold the entries up to `stored`, and `tail` follows the later entry `base`.
     Log {
@@ -58,7 +58,7 @@ pub(crate) enum ReplicaRecord {
         stored: EntryId,
         base: EntryId,
         recovery_epoch: Epoch,
-        tail: Vec<(Epoch, ByteBuf)>,
+        tail: Vec<(Epoch, Payload)>,
     },
     /// The replica's keys are some pieces of a snapshot. Recovery deletes them.
     Incomplete,
@@ -78,14 +78,24 @@ pub(crate) fn parse_replica_key(key: &[u8]) -> StorageResult<ReplicaId> {
 }
 
 pub(crate) fn encode_record<T: Serialize>(record: &T, extensions: &Extensions) -> Vec<u8> {
-    let mut bytes = vec![if extensions.is_empty() { PLAIN_FORMAT_VERSION } else { FORMAT_VERSION }];
+    encode_large_record(record, extensions, 0)
+}
+
+/// Like [`encode_record`], in a buffer that need not grow up to `capacity`.
+pub(crate) fn encode_large_record<T: Serialize>(
+    record: &T,
+    extensions: &Extensions,
+    capacity: usize,
+) -> Vec<u8> {
+    let mut bytes = Vec::with_capacity(capacity);
+    bytes.push(if extensions.is_empty() { PLAIN_FORMAT_VERSION } else { FORMAT_VERSION });
     append_value(&mut bytes, &(record, extensions));
     bytes
 }
 
 /// Encodes the record of an incoming snapshot. `is_complete` means that the engine has all its pieces.
 pub(crate) fn encode_staging_record(is_complete: bool) -> Vec<u8> {
-    let record = if is_complete { ReplicaRecord::Staging } else { ReplicaRecord::Incomplete };
+    let record: ReplicaRecord = if is_complete { ReplicaRecord::Staging } else { ReplicaRecord::Incomplete };
     encode_record(&record, &Extensions::default())
 }
 

@@ -3,7 +3,7 @@
 
 use crate::EntryRange;
 use crate::storage::catalog::{
-    LogStart, ReplicaRecord, STORE_KEY, StoreRecord, build_replica_key, encode_record,
+    LogStart, ReplicaRecord, STORE_KEY, StoreRecord, build_replica_key, encode_large_record, encode_record,
 };
 use crate::storage::catalog_copy::{MAX_COPY_BYTES, remove_catalog_copy, write_catalog_copy};
 use crate::storage::retained_log::RetentionUpdate;
@@ -14,7 +14,10 @@ use rushkv_types::storage::{
     ApplyPayloads, Engine, PartWriter, SnapshotId, Storage, StorageResult, WriteBatch, get_replica_range,
 };
 use rushkv_types::{ClusterVersions, EntryId, Epoch, JobProgress, PartitionId, ReplicaId};
-use serde_bytes::ByteBuf;
+use serde_bytes::Bytes;
+
+/// Exceeds the epoch and the length of an entry, and the other fields of a replica record without extensions.
+const ENCODING_OVERHEAD_BYTES: usize = 64;
 
 pub(crate) struct ReplicaUpdate {
     pub partition: PartitionId,
@@ -31,11 +34,14 @@ pub(crate) struct ReplicaUpdate {
 }
 
 impl ReplicaUpdate {
-    fn build_record(&self) -> ReplicaRecord {
+    fn encode_record(&self, extensions: &Extensions) -> Vec<u8> {
         let Self { partition, applied, recovery_epoch, .. } = *self;
-        let tail =
-            self.tail.iter_entries().map(|(entry, payload)| (entry.epoch, ByteBuf::from(payload))).collect();
-        match self.log_start {
+        let tail: Vec<_> =
+            self.tail.iter_entries().map(|(entry, payload)| (entry.epoch, Bytes::new(payload))).collect();
+        let capacity = tail
+            .iter()
+            .fold(ENCODING_OVERHEAD_BYTES, |sum, entry| sum + entry.1.len() + ENCODING_OVERHEAD_BYTES);
+        let record = match self.log_start {
             None => ReplicaRecord::Installed { partition, applied, recovery_epoch, tail },
             Some(start) => ReplicaRecord::Log {
                 partition,
@@ -44,7 +50,8 @@ impl ReplicaUpdate {
                 recovery_epoch,
                 tail,
             },
-        }
+        };
+        encode_large_record(&record, extensions, capacity)
     }
 }
 
@@ -150,10 +157,10 @@ impl Checkpoint {
         for &(replica, change) in changes {
             let value = match change {
                 ReplicaChange::Update(update) => {
-                    Some(encode_record(&update.build_record(), &self.filter_extensions(&update.extensions)))
+                    Some(update.encode_record(&self.filter_extensions(&update.extensions)))
                 }
                 ReplicaChange::Supersession(update) => {
-                    Some(encode_record(&ReplicaRecord::Superseded(update.replica), &Extensions::default()))
+                    Some(encode_record(&<ReplicaRecord>::Superseded(update.replica), &Extensions::default()))
                 }
                 ReplicaChange::Retirement => None,
             };

@@ -1,7 +1,10 @@
 //! When a checkpoint is due, and how far the engine may fall behind the log.
 
+mod incomplete_writes;
+
 use std::collections::BTreeMap;
 
+use self::incomplete_writes::IncompleteWrites;
 use super::checkpoint::Checkpoint;
 use super::superseded::SupersededUpdate;
 use super::write_limit::{WriteLimit, WritePacer};
@@ -17,6 +20,8 @@ use rushkv_types::{ClusterId, ClusterVersions, Duration, FeatureVersion, Replica
 const MAX_UNAPPLIED_CHECKPOINTS: u64 = 3;
 /// Writes have a rate limit while the memory left for entries is below this fraction of a checkpoint.
 const LIMITED_MEMORY_DIVISOR: u64 = 8;
+/// A checkpoint waits for incomplete writes above this fraction of its size, until other writes would have to wait for it.
+const MAX_TAIL_DIVISOR: u64 = 4;
 /// How long the space of a retired replica may stay in use, so that many retirements share one write.
 const RETIREMENT_DELAY: Duration = Duration::from_secs(2);
 /// The least time between two checkpoints for digests. Each checkpoint adds a table to the engine, and writes
@@ -46,8 +51,9 @@ pub(crate) struct CheckpointState {
     pub first_intact_incarnation: u64,
     /// The stored record still marks the current incarnation as damaged, so it must not become a member.
     pub has_unbounded_damage: bool,
-    /// The bytes logged since the last checkpoint was captured.
+    /// The bytes logged since the last checkpoint was captured, without those of `incomplete_writes`.
     pub logged_bytes: u64,
+    pub incomplete_writes: IncompleteWrites,
     /// The bytes that the checkpoint in progress covers.
     pub captured_bytes: u64,
     /// The part of the memory for entries that may not be used yet. See [`Self::release_memory`].
@@ -90,6 +96,12 @@ impl CheckpointState {
         self.logged_bytes + self.captured_bytes
     }
 
+    /// Counts a write of several entries that has ended. It may stop further writes, but never makes the server overfull.
+    pub fn record_ended_write(&mut self, byte_count: u64, settings: &ReplicationSettings) {
+        let max_bytes = settings.checkpoint_bytes * MAX_UNAPPLIED_CHECKPOINTS;
+        self.logged_bytes += byte_count.min(max_bytes.saturating_sub(self.get_unapplied_bytes()));
+    }
+
     /// Returns a limit if the engine is so far behind that the partitions of this server must slow their writes.
     #[inline]
     pub fn compute_write_limit(&self, settings: &ReplicationSettings) -> Option<WriteLimit> {
@@ -128,12 +140,17 @@ impl CheckpointState {
 
     pub fn is_due(&self, now: RunTime, settings: &ReplicationSettings) -> bool {
         let age = now - self.captured_at;
-        self.is_requested
-            || (self.has_due_digest && age >= DIGEST_DELAY)
+        let is_due = (self.has_due_digest && age >= DIGEST_DELAY)
             || self.logged_bytes >= settings.checkpoint_bytes * u64::from(100 - self.jitter_percent) / 100
             || (!self.retired.is_empty() && age >= RETIREMENT_DELAY)
             || ((self.has_changes || self.logged_bytes > 0)
-                && self.has_reached_age(now, settings.checkpoint_interval))
+                && self.has_reached_age(now, settings.checkpoint_interval));
+        self.is_requested || (is_due && !self.waits_for_incomplete_writes(settings))
+    }
+
+    fn waits_for_incomplete_writes(&self, settings: &ReplicationSettings) -> bool {
+        self.incomplete_writes.sum_bytes() > settings.checkpoint_bytes / MAX_TAIL_DIVISOR
+            && self.logged_bytes < settings.checkpoint_bytes * (MAX_UNAPPLIED_CHECKPOINTS - 1)
     }
 }
 

@@ -94,7 +94,7 @@ impl RecoveredStore {
 
     fn load_catalog_record(&mut self, key: &[u8], value: &[u8]) -> StorageResult<()> {
         let id = parse_replica_key(key)?;
-        let (record, extensions) = decode_record(value)?;
+        let (record, extensions) = decode_record::<ReplicaRecord>(value)?;
         match record {
             ReplicaRecord::Staging => {
                 self.retired.push(id);

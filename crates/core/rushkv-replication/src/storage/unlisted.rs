@@ -29,7 +29,7 @@ impl UnlistedEntries {
     /// Adds the entries in the catalog record `value`.
     pub fn insert_tail(&mut self, value: &[u8]) -> StorageResult<()> {
         if let ReplicaRecord::Installed { partition, applied: base, tail, .. }
-        | ReplicaRecord::Log { partition, base, tail, .. } = decode_record(value)?.0
+        | ReplicaRecord::Log { partition, base, tail, .. } = decode_record::<ReplicaRecord>(value)?.0
         {
             for ((epoch, payload), offset) in tail.into_iter().zip(1..) {
                 self.insert_entry(partition, EntryId { epoch, version: base.version + offset }, &payload);

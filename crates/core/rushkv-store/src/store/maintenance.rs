@@ -7,7 +7,7 @@ use rushkv_types::driver::{Host, JobLane};
 use rushkv_types::{Duration, Instant, PartitionId, WallTime};
 
 use super::jobs::{Completion, submit_job};
-use super::{MAX_BUFFER_BYTES, Store, get_partition_mut};
+use super::{Store, get_partition_mut};
 use crate::{Mode, Ticket, scan};
 
 /// The number of buckets that eviction examines in one turn, which takes about 100 µs. It is four times as many
@@ -73,9 +73,6 @@ impl Store {
         self.submit_offloads(host);
         let deadline = self.evict_objects(host, now).min(self.start_sweep_step(host, now, wall_time));
         self.advance_warm_up(host);
-        if self.workspace.header_buffer.capacity() > MAX_BUFFER_BYTES {
-            self.workspace.header_buffer = Vec::new();
-        }
         if self.workspace.garbage.free_items() || has_loaded || !self.events.is_empty() {
             now
         } else {
