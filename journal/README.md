@@ -63,6 +63,7 @@ Each file records one design decision: the problem, the options with their figur
 - [The object cache](object-cache.md)
 - [The cost of a load](cold-reads.md)
 - [Loads without RocksDB's iterators](table-reader.md)
+- [Tables without RocksDB's builder and iterators](table-builder.md)
 - [Deleting many small hashes exceeded the memory limit](range-deletions.md)
 - [The share of the expiry sweep](expiry-sweep.md)
 - [A reserve of disk space](disk-space.md)

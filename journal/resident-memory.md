@@ -77,3 +77,30 @@ Peaks in MiB on idle cores. The first column is from earlier runs on another mac
 
 No single rule bounds the last two. Feedback comes too late for an allocation of 30 MB, and such a write is at once in the input, the payload, the log, the cache and the previous checkpoint.
 A checkpoint amid its fragments also stores all of them in one catalog record, which RocksDB handles as one block. A reservation that lasts until the checkpoint, on every member, would bound it, and was not built.
+
+## Large writes
+
+The same allocator showed that the largest part was the catalog. The fragments of a large write made a checkpoint due, which stored all of them as the tail of their replica: four copies, and three more in each compaction.
+
+**The rule** is that a write counts toward a checkpoint when it is complete, and may have an eighth of the memory.
+
+| Change | Effect |
+|---|---|
+| Fragments count only once their last one commits, and a checkpoint that is not requested waits for them | The catalog rarely has them. The next large write waits for the checkpoint of the previous one |
+| A record is encoded from the log into a buffer of its size, and a large header into its own allocation | Two copies fewer of each |
+| A merge frees the large block of a run that waits, and reads it again | One large value at a time, instead of one per run (57 to 63 MB) |
+| The mutations and the recorded reply may have a fifth of the cache's budget, but at least 33 MiB | A request whose copies cannot fit is refused |
+
+The transaction with 64 MB of reply and 48 MB of writes needs its reply, its payload and its log at once, which is 288 MB. No order of the copies fits into 256 MiB, so it is refused there, and accepted from 1 GiB on.
+Keeping the log instead of storing the tail was not built: a replay would have to skip the records of all other replicas.
+
+Peaks in MiB with `--memory 256MiB`, on busy cores. The changes were measured only together.
+
+| Test | Before | After |
+|---|---|---|
+| Writes of 30 MB | 305 | 225, 220 |
+| That transaction | 400 | 233, 237 |
+| 24 concurrent `RESTORE`s | 270 | 249, 210 |
+| A long name, through [the table builder](table-builder.md) | 128 to 203 | 70 |
+
+The `RESTORE`s still time out, and nothing bounds the sum of the writes that several primaries log at once.

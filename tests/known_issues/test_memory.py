@@ -65,20 +65,20 @@ class MemoryTest(unittest.TestCase):
         print(f"the peak resident size is {peak_mib} MiB")
         self.assertLessEqual(peak_mib, MEMORY_MIB * 1.15)
 
-    @known_issue("exceeds --memory")
     def test_writes_of_30_mb_stay_within_the_limit(self) -> None:
         cluster, value = self.start_cluster(3, 1), os.urandom(7_500_000)
         for _ in range(8):
             self.execute_command("MSET", *[part for index in range(4) for part in (f"{{t}}{index}", value)])
         self.assert_memory_limit(cluster.servers)
 
-    @known_issue("exceeds --memory")
     def test_transaction_with_a_large_reply_and_large_writes_stays_within_the_limit(self) -> None:
         cluster = self.start_cluster(3, 1)
         self.execute_command("SETRANGE", "{a}", 8_000_000, "x")
         writes = [("SETRANGE", f"{{a}}{index}", 8_000_000, "x") for index in range(6)]
         with contextlib.closing(Connection(self.proxy_address)) as connection:
-            connection.execute_pipeline([("MULTI",), *[("GET", "{a}")] * 8, *writes, ("EXEC",)])
+            replies = connection.execute_pipeline([("MULTI",), *[("GET", "{a}")] * 8, *writes, ("EXEC",)])
+        self.assertIsInstance(replies[-1], ErrorReply)
+        self.assertEqual(self.execute_command("EXISTS", "{a}0"), 0)
         wait_until(lambda: cluster.try_admin("verify").returncode == 0, "a checkpoint on each server")
         self.assert_memory_limit(cluster.servers)
 

@@ -91,7 +91,7 @@ class SaturationTest(unittest.TestCase):
 
     @known_issue("lost a role")
     def test_transaction_with_a_large_reply_and_large_writes_changes_no_member(self) -> None:
-        cluster = self.enterContext(DevCluster(partition_count=1, options=["--server-option=memory=256MiB"]))
+        cluster = self.enterContext(DevCluster(partition_count=1, options=["--server-option=memory=1GiB"]))
         cluster.wait_until_healthy()
         connection = Connection(self.enterContext(cluster.run_proxy()).address)
         self.addCleanup(connection.close)
