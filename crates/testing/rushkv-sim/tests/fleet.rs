@@ -107,6 +107,40 @@ fn requests_share_frames_on_a_congested_network() {
     assert_eq!(get_figure(&report, "failed_request_count"), 0.0);
 }
 
+/// Runs one group of small machines whose event loops have spare time, for longer than the initial pacing of their links.
+fn run_with_packet_cost(message_cost_ns: u64) -> FleetReport {
+    let options = FleetOptions {
+        size: FleetSize::Small,
+        servers: Some(9),
+        partitions: Some(60),
+        clients: Some(9),
+        rate: Some(18_000),
+        duration: Some(14),
+        ..FleetOptions::default()
+    };
+    let mut plan = Scenario::SmallMachines.create_plan(1, &options);
+    plan.hardware.event_cost_ns = 5_000;
+    let costs = plan.hardware.calibration.as_mut().and_then(|calibration| calibration.packet_costs.as_mut());
+    let costs = costs.unwrap();
+    (costs.message_cost_ns, costs.batch_cost_ns) = (message_cost_ns, 0);
+    let report = run_plan(&plan);
+    assert!(report.violation.iter().all(|violation| violation.kind == ViolationKind::MissedTarget));
+    report.benchmark.unwrap()
+}
+
+#[test]
+fn frames_do_not_wait_on_machines_that_stall_but_have_cheap_packets() {
+    let report = run_with_packet_cost(5_000);
+    // Pacing would halve them.
+    assert!(get_figure(&report, "frames_per_request") > 3.0, "{report}");
+}
+
+#[test]
+fn frames_wait_if_their_packets_would_saturate_the_machines() {
+    let report = run_with_packet_cost(65_000);
+    assert!(get_figure(&report, "frames_per_request") < 2.5, "{report}");
+}
+
 #[test]
 fn faults_and_restarts_among_stalling_machines_fail_no_request() {
     let report = run_plan(&create_small_plan(Scenario::StallingMachines));
