@@ -66,3 +66,53 @@ of the turn lowered the read p50 of 60 servers from 7.1 to 6.4 ms. The profile w
 
 With 1,500 clients on 9 servers, the hosts' packet queues are always full. The floor then rises with the tail, and the pacing can turn off. A further delay of half the floor above 3 ms lowered the packets from
 6.6 to 6.1 and the read p99 from 1,000 to 910 ms (means of two seeds). It ended no overload, and would delay every distant link, so it was not kept.
+
+## Pacing only where it shortens a queue
+
+**Problem.** The rule above took any long tail for congestion. On the real fleet the tail comes from stalls, which pacing does not cure, and the write median was twice its floor.
+
+### On real machines
+
+Measured on 36 machines at 2,833 ops/s per server, in three alternating runs. `reads` (b84e2c5f) let entries and acknowledgements leave at once. The shortest round trip was 0.6 ms, and the median 2.
+
+| `--frame-pacing` | Read p50, ms | Write p50, ms | Packets/s per server | Cores per machine |
+|---|---|---|---|---|
+| `all` | 8.2, 7.6, 7.8 | 14.0, 12.3, 12.2 | 6,900 to 7,500 | 1.52 to 1.64 |
+| `reads` | 8.8, 8.2, 8.3 | 13.1, 12.2, 12.2 | 8,100 to 8,200 | 1.60 to 1.66 |
+| `off` | 5.8, 7.5, 6.6 | 9.5, 12.4, 10.4 | 11,400 and 12,500 | 1.66 and 1.68 |
+| The floor | 5.0 to 6.1 | 6.3 to 7.8 | | |
+
+The p99 followed the floor in all. The simulator had promised `reads` a gain of 1.6 ms, which the machines did not show, so it was removed. A paced write therefore still waits before each of its frames.
+
+### Simulated variants
+
+The small `small-machines`, means of three seeds. From the second row on, all links were paced throughout.
+
+| Variant | Packets per request | Read p50 | Write p50 |
+|---|---|---|---|
+| Before | 2.92, at most 3.03 | 6.8 | 13.4 |
+| No link loses its pacing while its tail is under eight floors | 2.81, at most 2.83 | 6.8 | 13.4 |
+| Also: entries and acknowledgements wait at most half a floor | 3.23 | 6.8 | 11.8 |
+| Instead: one such frame may overtake each probe, within two thirds of a floor | 2.99 | 6.8 | 12.4 |
+| Instead: **any frame waits half a median round trip after the previous one** | 2.73 | 6.9 | 13.5 |
+| Without any pacing | 4.62 | 7.0 | 13.4 |
+
+The first change removed the spread between traces. The gap helps because a probe that closely follows a plain answer crosses the peer's next one. It must not derive from the floor of failure detection,
+whose samples include the pacers' delays, so the pacer has its own estimates.
+
+### The signal
+
+Simulated with 18 servers and clients, 15 µs per event, and a cost per packet that leaves the hosts' queues 52% or 94% busy without pacing. Read p50 / p99 in ms, means of two seeds. The last row ran for 25 s, the others for 9.
+
+| Rule | 20 µs per packet | 45 µs |
+|---|---|---|
+| Always | 6.0 / 21 | 6.6 / 25 |
+| Never | 4.8 / 22 | 28 / 178 |
+| The median exceeds five floors | 4.8 / 22 | 9.8 / 136 |
+| The median exceeds its lowest recent value by two thirds | 4.9 / 21 | 6.8 / 84 |
+| **By half. A new link starts paced, and the pacing lasts 5 to 10 s, by link** | 4.9 / 21 | 6.6 / 29 |
+
+The floor is a poor reference: the real median was three floors without any queue, and the simulated one under two. A link that starts unpaced under load learns its baseline inside the queue, and gets few samples there.
+The event loop has its own signal, because its queue raises the round trip little before it saturates. With half of the time in turns as the threshold the scenario has 2.76 packets (at most 2.79 in five seeds); with 60% and the five floors it had 3.2.
+
+The price is the second column's p99, and 3.8 instead of 3.0 packets there. **Where nothing queues, the product now misses the target of three packets on purpose.** With 60 servers the scenario has 3.05 (3.14 before), and with 300 it has 2.89.

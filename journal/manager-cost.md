@@ -30,3 +30,16 @@ The guess that wake-ups dominate was wrong. Half of the time is TCP, of which lo
 Only fewer heartbeats can reach the target, and they would lengthen every liveness timeout. The supervisor's job adds 0.06 cores.
 
 That job did not run at first. After the initial placement, the leader postponed it for the time to send 3,000 whole maps, 98 s, and servers accused no silent peer for as long. With relays the estimate now counts at most 256 copies.
+
+## The idle leader on idle cores
+
+The same benchmark on cores without other load, measured, one run each. A sleep before each poll batches the heartbeats.
+
+| Sleep | Cores |
+|---|---|
+| None | 0.57 and 0.48 |
+| 1 ms | 0.41 |
+| 2 ms | 0.35 |
+
+Wake-ups do cost a third here, where the core halts between them. The earlier runs had busy cores, which hid that. Even 2 ms misses 0.3, and would delay each step of a failover, so the sleep was not kept. With it,
+sending the 15,000 replies per second takes 38% of the time, over half of that for their delivery on loopback.

@@ -46,3 +46,35 @@ more than it saves. In these runs 0.2% of the reads count as failed, because the
 
 A failover made the successor connect to the other backup, which takes a name lookup and two handshakes. With 300 servers, those two have rarely
 exchanged a frame before. The first backup now sends one frame to the others at each change of configuration. Its gain was not measured by itself.
+
+## The client's bare acknowledgements
+
+A load machine sent 1.7 packets per request. Each of its connections carries 19 requests per second, so about half of the gaps exceed Linux's delay of an acknowledgement, 40 ms. After such a gap
+Linux also stops delaying, and acknowledges the next reply at once. The client now clears `TCP_QUICKACK` when it writes after a pause.
+
+| Requests/s per connection; measured on loopback | Bare acknowledgements per request, before | After |
+|---|---|---|
+| 19, `rushkv bench`, three runs each | 0.70 to 0.71 | 0.44 to 0.45 |
+| 5, a script with replies after 5 to 13 ms | 0.94 | 0.77 |
+| 94, the same | 0.23 | 0.22 |
+
+**What stands in the way of three packets.** The rest are the gaps above 40 ms, which no socket option lengthens, and one acknowledgement per two small segments: 0.16 to 0.27 per frame between real servers.
+With 150 clients and 300 servers, a request and its reply therefore cost about 2.55 packets, and paced frames about one more. Pacing the client cannot help at gaps of 53 ms. Only datagrams, or fewer clients, would.
+
+## CPU time at 2,833 ops/s per server
+
+The target was half of release 0.3.0. Nine servers on otherwise idle cores, over loopback, where no frame is paced; measured, one run each.
+
+| Build | µs per operation | System calls | Context switches | Read p50, ms |
+|---|---|---|---|---|
+| 0.3.0 | 196 | 12.3 | 1.3 | 0.56 |
+| bd5493ab | 174 | 14.0 | 1.7 | 0.42 |
+
+Sending takes 38% of the time, including the delivery on loopback, sleeping and waking 17%, receiving 9% and the log 8%. No function of the server exceeds 1.1%. An operation needs 3.6 frames (simulated), and sharing them needs a wait
+of about 1 ms, more than twice the read's latency. On the real machines, pacing did not lower the server's CPU time either: 0.33 to 0.37 cores with it, 0.34 and 0.35 without. The target is missed.
+
+## Removing the pause of the log
+
+Without the pause, the simulated write p50 falls by 0.7 ms with paced frames. c46249b4 removes it, and was reverted: the measured gain was 0.4 ms at the price of a third more syncs, and on those machines each wake-up adds latency.
+Two scripts fail with that commit, because their traces change. In `full_disks_refuse_writes_until_there_is_space`, only one backup runs out of space and is evicted, so the write rightly succeeds.
+In `pipelines_with_pauses_are_applied_once_through_drains_and_unreliable_frames`, a pipeline gets `TIMEDOUT` and is not applied, which was not diagnosed.

@@ -14,7 +14,7 @@ must commit whatever may have been acknowledged. Consider backup B in two runs, 
 | 2 | Both clocks of the primary and of B stop at T. The write is sent at T + S and reaches B. The other members fail | T + S + TTL, unless B drops the write. An earlier one expires the key early |
 
 B has the same log and the same clock readings in both, so no rule at B satisfies both. With the round trip, the other backup reveals the stop of run 2 before the entry exists.
-This is an argument, not a checked model. It covers every variant that was considered:
+[A model](#the-model) confirms the argument. It covers every variant that was considered:
 
 | Design | Where it fails |
 |---|---|
@@ -33,3 +33,20 @@ The backups could exchange their clocks before they sync. That saves half a roun
 
 The wait is cheaper. Each such write used to create a queue for its partition, and every answer of a backup visited its replica. Now the writes of all partitions with the same
 backups share a queue. That queue only schedules the next attempt, which checks the round trip for its own partition as before. Its gain is in [the hot path](cached-hot-path.md).
+
+## The model
+
+`rushkv-model/tests/ttl_origin.rs` checks one write, one stop of both clocks of any members, delayed frames, and a takeover by either backup at any moment. It has two values of time and no liveness.
+
+| Design | Round trips | One member stops | Two stop |
+|---|---|---|---|
+| **Probe first** | 2 | Correct | Correct |
+| Append at once, and hold the reply until the answers have come and a correction has committed | 1 | Early expiry | Wrong |
+| Also: a backup refuses an entry whose time is behind its own | 1 | Correct | Wrong |
+| Also: a successor restarts the TTLs of its uncommitted entries | 1 | | Late expiry |
+| Instead: a backup stores the entry only after it has heard the other backup | 1.5 | Correct | Correct |
+
+All eight combinations of the three rules with one round trip fail if two members stop. Clock evidence from earlier frames is the combination without any rule: a bound on the drift says nothing about a stop that follows the evidence.
+
+The third row would fail only if the primary and a backup stop together, and that backup then takes over before the correction. It still weakens a guarantee of 0.3.0, and needs a correction entry for any script, and a new format.
+The last row needs both too, and frames between the backups, for half a round trip. Neither was built. On 300 real machines, the wait took 15 ms of a TTL write's 38 (means inside the primary, measured).
