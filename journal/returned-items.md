@@ -84,3 +84,17 @@ A review moved two further cases to the known issues:
 
 The period of 30 s exceeds most runs of the swarm, which then rarely swept a hidden record: about 18,000 seeds missed the planted bug `expired_retry_is_applied`, where 500 had sufficed.
 Commit a79fa6c6 made that bug independent of the sweep, which left the sweep untested. Now the period is a setting of the store, and the swarm draws 0, 300 ms or the default.
+
+## What stands in the way of a dead letter from the sweep
+
+The idea: the stored reply of a pop that expires unacknowledged becomes a dead letter. It was designed from the code, and not built. The loss stays a known issue.
+
+| Needed | Why |
+|---|---|
+| An acknowledgement | A later write in the same session slot is one already. The last pop of each slot needs a further write, after a delay and at the client's exit. The slot must stay reserved until the reply has reached the consumer, but `complete_call` frees it earlier |
+| A client's promise to acknowledge, in the call and in the record | Otherwise the last pop of every client of 0.3.0, and of every consumer that exits at once, becomes a dead letter although it was delivered. All eight flags of a call are taken, and the record has no field for it, so both need the feature version |
+| The pop's source in the record | The reply alone does not show whether it has scores, and `build_return` needs that |
+| A sweep that executes a write | It only deletes keys whose headers it has loaded. `HSET` needs the loads of the hash, and can fail by its type or a full disk. The record must outlive each such failure, and a change of primary |
+
+Two smaller changes would pass the script, and were rejected. A longer retention only moves the limit, and keeps a reply per short-lived client for that long. No expiry until the acknowledgement loses nothing,
+and needs no change of the sweep, but leaves a hidden record for each session slot of a killed proxy for ever. It needs the first two rows too, and is the smaller design if an operator can list and delete such records.
