@@ -53,3 +53,25 @@ Three servers, their managers, the load generator and the consumer on eight core
 The means differ by 1.4%, and by 5% without the first run, which followed the preload. So these runs neither show nor refute a cost of at most 3%. They also do not show the compaction of an hour of log.
 
 With five servers, 2,048 partitions and 700 writes/s, the time from an acknowledgement to its event was at most 8 ms in the 2 s after a freeze and after a kill (measured, one run each).
+
+## The cost at saturation (f61113cd)
+
+`benchmarks/recovery.py feed --servers 3 --rate 900000 --duration 4 --repeats 7`, with the servers on five cores and a shared disk. Measured; each cell has the median and the range.
+
+| | Off | Retained | With a consumer of all keys |
+|---|---|---|---|
+| Goodput, thousands of ops/s | 775 (469 to 864) | 644 (551 to 823) | 714 (526 to 808) |
+| Checkpoint threads, µs per operation | 0.78 (0.65 to 1.10) | 1.10 (0.74 to 1.23) | 1.06 (0.87 to 1.34) |
+| Compaction threads, µs per operation | 1.14 (0.90 to 1.97) | 1.13 (0.75 to 1.82) | 1.07 (1.00 to 1.33) |
+
+The target of 3% is missed. The goodput is too noisy to say by how much: the best runs differ by 5 and 6%, and the medians by 17 and 8%. The checkpoints' 0.3 µs are 5% of the 6.2 µs per operation, and
+the consumer adds nothing that these runs can show. One cluster alternates between the states, so compactions of the retained log also fall into the runs without it.
+
+What stands in the way is the second copy: each replica writes every payload to the log, and again to a table. Only retaining the log's segments avoids that, and the first table has the reasons against it. Nothing was changed.
+
+## Independent audit
+
+`tests/audit/recovery_audit.py restores` rebuilds every key from the events, and compares it with what the writer read after each write. Across kills, freezes, a restart of all servers, a drain and restarts of the consumer, each write
+appeared once and in order, also for a user with a key prefix.
+
+Its writers have one request in flight. A pipeline of 20 `INCR` through the proxy is one write with one event, and `RPUSH` with `LPOP` yields only a deletion. A direct connection yields each. The guide now says so.

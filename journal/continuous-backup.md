@@ -49,3 +49,26 @@ temporary engines and the listings.
 ## Failures
 
 The first lock file with `object_store` changed the features of `syn`, which made every checkout compile RocksDB again. Version 1.1 of `idna_adapter` avoids that.
+
+## The p99 during snapshots, and the lag (f61113cd)
+
+`benchmarks/recovery.py snapshot` alternates runs of 5 to 6 s with and without the archive, while the log is retained in both. All servers take their first snapshots at once, at 32 MB/s each. Measured medians in ms, with ranges:
+
+| Setup | Read p99 off | During | Write p99 off | During |
+|---|---|---|---|---|
+| 6 servers on 9 cores, 300,000 ops/s, archive on the log's disk, 6 pairs | 2.4 (1.3 to failed) | 5.9 (2.3 to 40) | 4.4 (3.6 to failed) | 19 (6.6 to 76) |
+| 3 servers on 11 cores, 150,000 ops/s, archive on the log's disk, 10 pairs | 1.46 (0.66 to 32) | 1.48 (0.80 to 32) | 6.8 (3.7 to 40) | 8.8 (4.8 to 54) |
+| The same, archive in tmpfs, 10 pairs | 0.95 (0.74 to 1.6) | 1.02 (0.74 to 3.9) | 2.9 (2.1 to 9.7) | 3.4 (1.8 to 7.2) |
+
+Writes miss the target of 10% in all three. The uploads take about 0.3 cores per server, and the rise is smallest with spare cores and a store that does not share the log's disk. In that setup the snapshot
+was the slower run in 6 of 10 pairs, so the noise exceeds the effect, and a lower rate could not have been validated. Later snapshots run at a quarter of the rate, and were not measured.
+
+`benchmarks/recovery.py lag` had four servers and 30,000 writes/s on saturated cores, where 3% of the writes failed. The restorable end was at most 12.0 s old without a fault, 10.9 to 12.1 s across three kills, and 10.8 to 11.1 s across three freezes.
+
+## Independent audit
+
+`tests/audit/recovery_audit.py restores` records the contents of each key after each write. A restore must have every write that was acknowledged before its time, none that started later, and exactly the recorded contents:
+values, deadlines of keys and fields, bitmaps, HyperLogLog bytes, and streams with their groups, consumers and pending entries. The times lie within and between faults.
+
+Four runs, two on a directory and two on MinIO, made 13 restores into a cluster with other partitions, and restored a prefix, a hash key and everything into the running source. One resumed a killed restore. None had a violation.
+The only finding was in the [archive of a standby](standby.md#the-feed-and-the-archive-of-a-standby).

@@ -49,4 +49,41 @@ The [results](../docs/results/performance.md#standby-cluster) have the measureme
 | Writes that it lost | Those of the last 15 to 122 ms, by partition | |
 | Cores of the standby's servers, and of `replicate` | 0.54 and 0.11 | |
 
-The target's rate is **not measured**: that machine could not serve it even without a standby. Overloaded at 40,000 writes/s, the lag reached 318 ms.
+That machine could not serve the target's rate even without a standby. Overloaded at 40,000 writes/s, the lag reached 318 ms.
+
+## At 150,000 writes/s (f61113cd)
+
+All figures are measured with `benchmarks/standby.py --switch-rate 150000` on 14 cores. The lag is the agent's metric, sampled every 250 ms, so the p99 of a run is its largest or second largest sample.
+It includes the 40 ms that the standby's acknowledgement needs to return.
+
+| Data | Run | Lag p50 / p90 / p99, ms | Write p99, ms | Longest request in the switchover, and on the way back |
+|---|---|---|---|---|
+| tmpfs, 6 MiB of log per partition | 15 s | 183 / 188 / 265 | 8.4 | 463, 292 |
+| | 15 s | 181 / 187 / 191 | 7.0 | 397, 294 |
+| | 30 s | 184 / 191 / 210 | 7.6 | 453, 277 |
+| | 30 s | 184 / 194 / 221 | 8.5 | 397, 320 |
+| A disk shared with builds, at a79fa6c6, 512 MiB | 15 s | 200 / 413 / 807 | 478 | 1,533; 10,169 requests failed on the way back |
+| The same disk, before f61113cd, 8 MiB | 15 s | 4,491 / 11,304 / 12,718 | Over half were shed | Refused: a partition was stranded |
+
+Six replicas write each byte to the log, to the retained log and in compactions. In the last run the active side already shed writes before the standby was attached, while its event loops were half idle and the machine stalled
+on I/O. So the disk is the probable limit, and the rate is unproven on disks.
+
+The median lag does not depend on the rate: it is the poll interval plus a round trip. The standby's event loops took 0.6 cores against 2.9 on the active side, and the agent 0.15.
+The first switchover is slower because the client has no connection to the other region. By the code, TCP, TLS, `RKV.CLUSTER`, the handshake and the request take five round trips, or 400 ms.
+
+## The feed and the archive of a standby
+
+`tests/audit/recovery_audit.py switchovers` found that a cluster's feed skipped writes while it was the standby, for 91 of 96 hash keys, and that a restore from its archive was early for 10.
+A batch is one payload, so its readers saw one write with the net effect and the time of the last. No test read either on a standby, and the simulator still does not.
+
+| Option | Verdict |
+|---|---|
+| One entry per copied write | The control record must change in the entry that has its data |
+| A marker mutation between writes | One more mutation per write, for the cache and the checkpoint |
+| A new payload format | Every reader of the log would have to know it |
+| **One hidden key with the sizes and times, put and deleted at the start of the payload** | Chosen. It takes about 3 bytes per write, and only `WriteReader` knows it |
+
+The writes of a batch still share the standby's version. A standby's archive still dates its end by its own clock, so it overstates that by the lag.
+
+After the fix, 12 switchovers beside kills, freezes, restarts of all servers, and kills of the agent and of the command gave no violation: 14,479 answered operations were linearizable, and the feed had all 18,446 typed writes.
+An earlier run reported five failed requests during a restart of all servers, because its proxy lacked the `--reply-timeout=15000` that the audit's check of availability assumes.
