@@ -9,8 +9,8 @@ use crate::harness::{CRASH, MANAGERS, Script, run_adjusted_script};
 fn run_linked_script(steps: impl Fn(&mut Script)) {
     run_adjusted_script(
         |plan| {
-            (plan.topology.partition_count, plan.load.hash_key_count, plan.load.burst_interval_us) =
-                (6, 32, 2_000)
+            (plan.topology.server_count, plan.topology.partition_count) = (4, 12);
+            (plan.load.hash_key_count, plan.load.burst_interval_us) = (64, 2_000);
         },
         |script| {
             script.set_load_enabled(true);
@@ -29,17 +29,21 @@ fn measure_failover(script: &mut Script, kind: FaultKind) -> u64 {
     })
 }
 
+/// Makes the primary and its successor tolerate stalls of 100 ms of each other. No role changes, because the proposals are lost.
+fn lengthen_timeout_of_successor(script: &mut Script) {
+    let [primary, successor, _] = script.get_members();
+    for _ in 0..2 {
+        script.impair_link(&[primary], &[successor], LinkEffect::Hold, 80);
+        script.impair_link(&[primary, successor], &MANAGERS, LinkEffect::Drop, 85);
+        script.run_for(700);
+    }
+    assert_eq!(script.get_members()[..2], [primary, successor]);
+}
+
 #[test]
 fn successor_with_a_long_timeout_confirms_the_suspicion_of_another_server() {
     run_linked_script(|script| {
-        let [primary, successor, _] = script.get_members();
-        // These stalls lengthen the timeouts of the pair. They change no role, because the proposals are lost.
-        for _ in 0..2 {
-            script.impair_link(&[primary], &[successor], LinkEffect::Hold, 80);
-            script.impair_link(&[primary, successor], &MANAGERS, LinkEffect::Drop, 85);
-            script.run_for(700);
-        }
-        assert_eq!(script.get_members()[..2], [primary, successor]);
+        lengthen_timeout_of_successor(script);
         let outage_ms = measure_failover(script, FaultKind::Freeze);
         assert!(outage_ms <= 60, "the failover took {outage_ms} ms");
     });
@@ -69,10 +73,11 @@ fn stalls_of_the_manager_leader_do_not_delay_a_confirmed_failover() {
 #[test]
 fn server_that_receives_nothing_shortens_no_timeout() {
     run_linked_script(|script| {
+        lengthen_timeout_of_successor(script);
         let [primary, successor, isolated_server] = script.get_members();
-        script.impair_link(&[primary, successor], &[isolated_server], LinkEffect::Drop, 300);
-        script.impair_link(&MANAGERS, &[isolated_server], LinkEffect::Drop, 300);
-        script.impair_link(&[primary], &[successor], LinkEffect::DelayMs(18), 300);
+        let machines: Vec<Endpoint> = (0..script.simulation.world.machines.len()).collect();
+        script.impair_link(&machines, &[isolated_server], LinkEffect::Drop, 300);
+        script.impair_link(&[primary], &[successor], LinkEffect::Hold, 90);
         script.assert_throughout(300, |script| script.list_members()[..2] == [primary, successor]);
     });
 }
