@@ -90,8 +90,8 @@ pub(crate) enum Message<'a> {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Suspicion {
     pub store: StoreId,
-    /// The sender has just heard from another server, so its own link is not the cause.
-    pub has_working_link: bool,
+    /// The sender's own link works and its timeout is reliable, so the receiver may shorten its own.
+    pub is_accusation: bool,
 }
 
 /// A follower's progress.

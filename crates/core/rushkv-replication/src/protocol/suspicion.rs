@@ -22,7 +22,10 @@ impl Context {
             peer.member.store != store
                 && self.clock.now - peer.monitor.get_receipt_time() <= self.health.common_timeout / 2
         });
-        let message = Message::Suspicion(Suspicion { store, has_working_link });
+        // A sparse pair has too few samples to learn its timeout, so the shortest of several is often too short.
+        let monitor = &self.peers[suspect].monitor;
+        let is_accusation = has_working_link && (monitor.is_reset || !monitor.is_sparse());
+        let message = Message::Suspicion(Suspicion { store, is_accusation });
         let envelope = Envelope { partition: PartitionId::FIRST, primary_epoch: Epoch::NONE, message };
         for index in self.peers.get_linked_indices().to_vec() {
             if self.peers[index].health.is_working() {
@@ -44,10 +47,10 @@ impl Context {
     }
 
     /// Checks the suspect of another server. Returns whether its health must be classified again.
-    pub fn handle_suspicion(&mut self, Suspicion { store, has_working_link }: Suspicion) -> bool {
+    pub fn handle_suspicion(&mut self, Suspicion { store, is_accusation }: Suspicion) -> bool {
         let Some(suspect) = self.peers.find_link(store) else { return false };
         self.watch_peer(suspect);
-        let is_new = has_working_link && self.peers[suspect].monitor.record_accusation(&self.clock);
+        let is_new = is_accusation && self.peers[suspect].monitor.record_accusation(&self.clock);
         if is_new {
             self.peers.queue_probe(suspect, &self.clock);
         }
