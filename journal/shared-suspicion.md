@@ -19,17 +19,19 @@ The scenario `stalling-machines` shows the same spread of timeouts: in a typical
 
 ## The rule
 
-A server already told its peers of an unreachable one, so that idle pairs start a check. If it has just heard from a third server, that message is now an *accusation*. The receiver probes at once, and waits for only half of the common
+A server already told its peers of an unreachable one, so that idle pairs start a check. If it has just heard from a third server, and its pair is dense or has lost the connection, that message is now an *accusation*. The receiver probes at once, and waits for only half of the common
 timeout, or all of it if the pair is sparse or either side is saturated. If it has lost the connection too, it does not wait. An accusation also shows that the receiver's own link is not the cause, so it does not hold back.
 
 The outage then follows the shortest timeout among the peers. So does the cost of a stall, which now moves all partitions of a server or none.
 
-| Simulated: 27 servers, 4 seeds of 10 trials | Median trial of each seed, ms | Failovers, evictions in 15 s without a fault | Write p99.9, ms |
+| Simulated: 27 servers, 4 seeds of 10 or 11 trials | Median trial of each seed, ms | Failovers, evictions in 15 s without a fault | Write p99.9, ms |
 |---|---|---|---|
 | Before | 142 to 155 | 183, 557 | 80 to 122 |
 | First version: saturated suspects kept their timeouts | 87 to 112 | 211, 614 | 70 to 103 |
+| All rules; sparse pairs still accused | 90 to 103 | 246, 659 | 69 to 275 |
+| **Final**, 2 seeds | 96, 103 | 143, 321 (before: 108, 287) | 68, 70 |
 
-The worst trials (170 to 430 ms, before and after) coincide with a stall of a second member or of the manager leader.
+The worst trial of a seed took 218 to 408 ms before, and 132 to 176 in the last two rows. The longest of the former coincided with a stall of a second member. The p99 stayed at about 26 ms for reads and 40 for writes.
 
 A timeout now also ends at its deadline instead of the next tick. A probe leaves in a tick, so 24 ms and two round trips had always taken 28.
 
@@ -41,7 +43,11 @@ A timeout now also ends at its deadline instead of the next tick. A probe leaves
 | Do not learn from stalls that hit all peers at once | Not built. It needs a second estimator, and leaves the timeouts that saturation has raised |
 | No shorter timeout for a saturated suspect | Rejected. Slow machines often report saturation, and two of the four longest simulated trials had timeouts above 120 ms. A suspect whose frames still arrive keeps its timeout instead |
 | A pair is sparse if it is idle for 12 ms between round trips | Rejected. On the `congested` network of [timeouts.md](timeouts.md#pairs-with-little-traffic), failovers rose from 76 to 282; to 105 without accusations |
-| **Sparse as before, but only if a third of the gap is idle** | Chosen: 86 failovers. Long round trips no longer give a busy pair the timeouts of a sparse one |
+| **Sparse as before, but only if a third of the gap is idle** | Chosen. Long round trips no longer give a busy pair the timeouts of a sparse one |
+| Sparse pairs accuse too | Rejected late. One seed had shown 86 failovers on that network, but the finished rule had 237 and 168, against 76 and 94 before. Without their accusations it has 75 and 66 |
+
+We expected a killed server to be replaced within a few milliseconds, as it is in the simulator. On real processes its connections closed 37 and 54 ms *after* the timeout had ended (measured on a busy machine), probably because the kernel first frees
+its memory. That rule therefore helps only small processes, and links with long timeouts.
 
 ## False failovers are not what the clients wait for
 
