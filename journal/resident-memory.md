@@ -104,3 +104,6 @@ Peaks in MiB with `--memory 256MiB`, on busy cores. The changes were measured on
 | A long name, through [the table builder](table-builder.md) | 128 to 203 | 70 |
 
 The `RESTORE`s still time out, and nothing bounds the sum of the writes that several primaries log at once.
+
+With this change on an earlier base, one of 200 latency seeds of `lossy_primary_with_one_backup.json` missed the promise of availability: a primary that lost 86% of its frames kept its role.
+The same base without the change passed 900 seeds, and the committed code passes 700. The timeline shows no held write on that server, so the change probably only moved the trace onto a rare gap of the failure detection. That is not proven.
