@@ -1,4 +1,4 @@
-//! What a server reports only for the status.
+//! What a server reports only for the operator.
 
 use serde::{Deserialize, Serialize};
 
@@ -21,4 +21,12 @@ pub struct ServerDetails {
 
 impl Extension for ServerDetails {
     const TAG: &'static str = "details";
+}
+
+/// The number of pops whose undelivered items are only on the server's disk. Each heartbeat with a report has it, unless it is 0.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PendingReturnCount(pub u32);
+
+impl Extension for PendingReturnCount {
+    const TAG: &'static str = "pending-returns";
 }

@@ -482,7 +482,7 @@ impl Leader {
         if let Some(report) = &heartbeat.link_report {
             self.lost_replies.record_heartbeat(sender.store, report.unanswered_duration);
         }
-        let superseded_change = state.find_superseded_change(sender, &heartbeat);
+        let kept_data_change = state.find_kept_data_change(sender, &heartbeat);
         self.service_times.record_heartbeat(&state.map, sender, &heartbeat, now);
         if self.liveness.record_heartbeat(&state.map, sender, heartbeat, now) {
             self.supervisor.request_run();
@@ -490,7 +490,7 @@ impl Leader {
         if state.count_new_snapshots(sender, snapshot_count) > 0 {
             consensus.propose_command(host, &Command::CountSnapshots { member: sender, snapshot_count });
         }
-        if let Some(command) = superseded_change {
+        if let Some(command) = kept_data_change {
             consensus.propose_command(host, &command);
         }
     }

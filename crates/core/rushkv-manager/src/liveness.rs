@@ -6,7 +6,7 @@ use std::sync::Arc;
 use rushkv_placement::Availability;
 use rushkv_types::control::{Heartbeat, LogDetails, LogSuffix, ReplicaPosition, StoreReport};
 use rushkv_types::extension::Extensions;
-use rushkv_types::server_details::ServerDetails;
+use rushkv_types::server_details::{PendingReturnCount, ServerDetails};
 use rushkv_types::starvation::{CpuDeficit, CpuUsage};
 use rushkv_types::superseded::{SalvagedReplicas, SupersededReplica, SupersededReplicas};
 use rushkv_types::{ClusterMap, Duration, EntryId, Instant, Member, PartitionId, StoreId};
@@ -66,6 +66,7 @@ struct StoreActivity {
     is_blocked: bool,
     report: Arc<StoreReport>,
     superseded: Arc<[SupersededReplica]>,
+    return_count: Option<u32>,
     salvaged: Arc<SalvagedReplicas>,
     backup_read_rate: u32,
     details: Arc<ServerDetails>,
@@ -89,6 +90,16 @@ impl StoreActivity {
         let busy_percent = if self.report.is_saturated { 100 } else { 0 };
         self.cpu_usage =
             extensions.get().ok().flatten().unwrap_or(CpuUsage { busy_percent, ..CpuUsage::default() });
+    }
+
+    /// Records what a report says about the data that only this store has.
+    fn record_kept_data(&mut self, extensions: &Extensions) {
+        if let Ok(superseded) = extensions.get::<SupersededReplicas>() {
+            update_shared_slice(&mut self.superseded, superseded.unwrap_or_default().0);
+        }
+        if let Ok(count) = extensions.get::<PendingReturnCount>() {
+            self.return_count = Some(count.unwrap_or_default().0);
+        }
     }
 
     fn is_saturated(&self) -> bool {
@@ -136,6 +147,8 @@ pub struct StoreView {
     pub report: Arc<StoreReport>,
     /// The superseded replicas in the latest report.
     pub superseded: Arc<[SupersededReplica]>,
+    /// The [`PendingReturnCount`] of the latest report, if this leader has one.
+    pub return_count: Option<u32>,
     /// The positions whose replicas lack slots.
     pub salvaged: Arc<SalvagedReplicas>,
     /// See [`Heartbeat::backup_read_rate`]. It is 0 unless the store is up.
@@ -284,9 +297,7 @@ impl Liveness {
             let report = Arc::new(report);
             activity.report_sent_at = heartbeat.sent_at;
             activity.report = report.clone();
-            if let Ok(superseded) = heartbeat.extensions.get::<SupersededReplicas>() {
-                update_shared_slice(&mut activity.superseded, superseded.unwrap_or_default().0);
-            }
+            activity.record_kept_data(&heartbeat.extensions);
             if is_full_interval {
                 activity.record_load(heartbeat.backup_read_rate, &heartbeat.extensions);
             }
@@ -543,6 +554,7 @@ impl Liveness {
                     has_clock_disagreement: is_up && activity.has_clock_disagreement,
                     report,
                     superseded: activity.superseded.clone(),
+                    return_count: activity.return_count,
                     salvaged: activity.salvaged.clone(),
                     positions,
                     log_details: activity.log_details.clone(),

@@ -106,7 +106,7 @@ fn find_server<'a>(status: &'a ClusterStatus, server: &str) -> Option<&'a Server
     records.find(|record| [&*record.address, &record.peer_address, &record.store].contains(&server))
 }
 
-/// Fails if `server` answers, and has the only copy of popped items. The managers do not know of those.
+/// Fails if `server` answers, and has the only copy of popped items. The managers know only the count that it has reported.
 pub async fn check_undelivered_items(client: &AdminClient, server: &str) -> anyhow::Result<()> {
     let status = client.fetch_status().await?;
     let Some(ServerStatus { address, .. }) = find_server(&status, server) else { return Ok(()) };

@@ -109,20 +109,25 @@ fn server_with_undelivered_items_is_neither_reported_as_drained_nor_removed() {
     execute_on_primary(&address, "DEL {q}:rkv-undelivered");
     wait_until(TIMEOUT, || cluster.run_admin(&["drain", &address])).unwrap();
     assert_eq!(execute_on_primary(&address, "HVALS {q}:rkv-undelivered"), "[item]");
-    cluster.run_admin(&["remove", &address]).unwrap();
+    // The managers learn of the return with the next heartbeat.
+    wait_until(TIMEOUT, || cluster.run_admin(&["remove", &address])).unwrap();
 }
 
 #[test]
-#[should_panic(expected = "the removal abandons an item")]
-fn known_issue_stopped_server_with_undelivered_items_is_removed() {
+fn stopped_server_with_undelivered_items_is_removed_only_with_data_loss() {
     let (mut cluster, name) = start_cluster_with_undelivered_item();
     let address = cluster.get_node(&name).address.clone();
     assert_refusal(&cluster, &["drain", &address], "undelivered items");
     cluster.stop_node(&name).unwrap();
-    let result = cluster.run_admin(&["remove", &address]);
-    // A panic would keep the directory.
-    drop(cluster);
-    assert!(result.is_err(), "the removal abandons an item");
+    assert_refusal(&cluster, &["remove", &address], "undelivered items of 1 pops");
+
+    // A new leader has received no report of that server.
+    let managers = cluster.list_nodes(Role::Manager);
+    cluster.kill_nodes(&managers).unwrap();
+    cluster.restart_nodes(&managers).unwrap();
+    wait_until(TIMEOUT, || cluster.run_admin(&["balance", "pause"])).unwrap();
+    assert_refusal(&cluster, &["remove", &address], "undelivered items of 1 pops");
+    cluster.run_admin(&["remove", &address, "--accept-data-loss"]).unwrap();
 }
 
 fn start_cluster_with_slow_copies() -> TestCluster {

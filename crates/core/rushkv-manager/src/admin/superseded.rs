@@ -6,6 +6,7 @@ use rushkv_types::StoreId;
 
 use super::SupersededStatus;
 use crate::history::join_addresses;
+use crate::state::KeptData;
 use crate::view::ClusterView;
 
 /// Describes the superseded replicas of all stores that are not gone, by partition.
@@ -29,20 +30,17 @@ pub(super) fn list_superseded(view: &ClusterView) -> Vec<SupersededStatus> {
 }
 
 /// Returns the number of superseded replicas of `store` that may hold acknowledged writes.
-fn count_superseded(view: &ClusterView, recorded_counts: &BTreeMap<StoreId, u32>, store: StoreId) -> usize {
+fn count_superseded(view: &ClusterView, kept_data: &BTreeMap<StoreId, KeptData>, store: StoreId) -> usize {
     let reported_count =
         view.stores[&store].superseded.iter().filter(|replica| !replica.is_unconfirmed).count();
-    reported_count.max(recorded_counts.get(&store).map_or(0, |count| *count as usize))
+    reported_count.max(kept_data.get(&store).map_or(0, |data| data.superseded_count as usize))
 }
 
 /// Returns a warning if any superseded replica may hold acknowledged writes.
 pub(super) fn describe_superseded(view: &ClusterView) -> Option<String> {
-    let recorded_counts = view.state.get_superseded_counts();
-    let counts = view
-        .state
-        .map
-        .iter_current_stores()
-        .map(|store| (store, count_superseded(view, &recorded_counts, store)));
+    let kept_data = view.state.get_kept_data();
+    let counts =
+        view.state.map.iter_current_stores().map(|store| (store, count_superseded(view, &kept_data, store)));
     let (stores, counts): (Vec<_>, Vec<_>) = counts.filter(|(_, count)| *count > 0).unzip();
     (!stores.is_empty()).then(|| {
         format!(
@@ -68,16 +66,23 @@ pub(super) fn describe_uncompared_stores(view: &ClusterView) -> Option<String> {
     })
 }
 
-/// Fails if `store` has a superseded replica that its removal would make unreachable. `accept_data_loss` overrides that
-/// for a stopped store.
+/// Fails if `store` has superseded replicas or undelivered items that its removal would make unreachable.
+/// `accept_data_loss` overrides that, except for the replicas of a running store.
 pub(super) fn check_removal(
     view: &ClusterView,
     store: StoreId,
     accept_data_loss: bool,
 ) -> Result<(), String> {
-    let count = count_superseded(view, &view.state.get_superseded_counts(), store);
+    let kept_data = view.state.get_kept_data();
+    let count = count_superseded(view, &kept_data, store);
     let (address, is_up) = (view.state.get_address(store), view.stores[&store].is_up);
+    let recorded_return_count = kept_data.get(&store).map_or(0, |data| data.return_count);
+    let return_count = view.stores[&store].return_count.unwrap_or(recorded_return_count);
     match count {
+        0 if return_count > 0 && !accept_data_loss => Err(format!(
+            "server {address} has the only copy of the undelivered items of {return_count} pops; let it run until they have \
+             returned, or add --accept-data-loss if its disk is lost"
+        )),
         0 => Ok(()),
         _ if is_up => Err(format!(
             "server {address} has {count} superseded replicas; export and discard them with `rushkv admin superseded` first"

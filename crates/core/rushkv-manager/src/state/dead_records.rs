@@ -21,7 +21,7 @@ impl ClusterState {
         if stores.len() < 2 * RETAINED_RECORD_COUNT || self.get_feature_version() < FeatureVersion::V1 {
             return;
         }
-        let mut needed_stores: BTreeSet<_> = self.get_superseded_counts().into_keys().collect();
+        let mut needed_stores: BTreeSet<_> = self.get_kept_data().into_keys().collect();
         for configuration in &self.map.partitions {
             let point_stores = get_points(configuration).0.into_iter().map(|point| point.member.store);
             needed_stores.extend(configuration.iter_stores().chain(point_stores).filter(is_dead));

@@ -10,12 +10,12 @@ mod events;
 mod feature_version;
 pub mod format1;
 mod history;
+mod kept_data;
 mod managers;
 mod placement_groups;
 mod rebuild;
 mod recovery_points;
 mod stores;
-mod superseded_counts;
 mod witnesses;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -31,6 +31,7 @@ use rushkv_types::{
 };
 use serde::{Deserialize, Serialize};
 
+pub use self::kept_data::KeptData;
 use crate::admin::{AdminReply, Counters, encode_reply};
 use events::EventLog;
 use history::HistoryState;
@@ -143,10 +144,10 @@ pub enum Command {
     },
     /// Half of the servers have stored this revision.
     RecordStableRevision(u64),
-    /// The number of superseded replicas of `member` that may hold acknowledged writes.
-    CountSuperseded {
+    /// The data that only `member` has.
+    RecordKeptData {
         member: Member,
-        count: u32,
+        data: KeptData,
     },
     /// Replaces the placement groups.
     AssignGroups(GroupAssignment),
@@ -242,7 +243,7 @@ impl ClusterState {
             Command::RecordWitnesses { restart_revision, partitions } => {
                 self.record_witnesses(restart_revision, &partitions)
             }
-            Command::CountSuperseded { member, count } => self.record_superseded_count(member, count),
+            Command::RecordKeptData { member, data } => self.record_kept_data(member, data),
             Command::Register { store, info, boot_id, previous_incarnation } => {
                 self.register_store(store, info, boot_id, previous_incarnation, effects);
             }

@@ -25,6 +25,8 @@ pub(crate) struct ServerHealth {
     pub starvation: StarvationMeter,
     /// The latest answer of a manager has told this server to leave while it lacks CPU time.
     pub is_excluded: bool,
+    /// The number of pops whose undelivered items only this server has.
+    pub pending_return_count: u32,
     /// The entries that the followers have appended since the previous report.
     pub backup_write_count: u64,
 

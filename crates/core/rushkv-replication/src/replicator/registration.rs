@@ -14,7 +14,7 @@ use rushkv_types::control::{
 };
 use rushkv_types::driver::{FrameLane, Host};
 use rushkv_types::frame::{FrameError, FrameKind, encode_frame};
-use rushkv_types::server_details::ServerDetails;
+use rushkv_types::server_details::{PendingReturnCount, ServerDetails};
 use rushkv_types::starvation::{CpuDeficit, CpuUsage, Exclusion, WaitTolerance};
 use rushkv_types::survey::LOST_HISTORY_INCREMENT;
 use rushkv_types::{Address, ClusterId, Epoch, MapDelta, PartitionId, StoreId, StoreState, Version};
@@ -302,6 +302,9 @@ impl Replicator {
         }
         usage.inspect(|usage| heartbeat.extensions.set(usage));
         self.report_kept_replicas(&mut heartbeat);
+        if has_report && self.context.health.pending_return_count > 0 {
+            heartbeat.extensions.set(&PendingReturnCount(self.context.health.pending_return_count));
+        }
         self.context.health.starvation.get_deficit().inspect(|deficit| heartbeat.extensions.set(deficit));
         self.send_to_manager(host, ManagerRequest::Heartbeat(heartbeat), false);
         let (context, map) = (&self.context, self.get_base_map());

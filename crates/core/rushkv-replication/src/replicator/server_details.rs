@@ -1,4 +1,4 @@
-//! Collects what the managers need only for the status.
+//! Collects what the managers need only for the operator.
 
 use rushkv_types::Duration;
 use rushkv_types::server_details::{CERTIFICATE_WARNING_SECONDS, ServerDetails};
@@ -10,6 +10,15 @@ impl Replicator {
     /// Sets the Unix time in seconds at which the loaded certificate expires.
     pub fn set_certificate_expiry(&mut self, expiry_s: Option<u64>) {
         self.context.settings.certificate_expiry_s = expiry_s;
+    }
+
+    /// Tells the managers that only this server has the undelivered items of `count` pops, so that they refuse its removal.
+    #[inline]
+    pub fn set_pending_return_count(&mut self, count: u32) {
+        if std::mem::replace(&mut self.context.health.pending_return_count, count) != count {
+            self.context.manager.request_report();
+            self.context.manager.request_contact();
+        }
     }
 
     /// Records that `count` requests of `user` have been shed under overload.

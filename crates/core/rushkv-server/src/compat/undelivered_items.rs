@@ -96,6 +96,12 @@ impl UndeliveredItems {
         self.returns.len()
     }
 
+    /// Returns the number of returns, or 0 while none has lasted long enough to be saved.
+    #[inline]
+    fn count_lasting_returns(&self) -> u32 {
+        if self.saved_ids.is_empty() { 0 } else { self.returns.len() as u32 }
+    }
+
     /// Schedules `item_return` for the pop with `entry`.
     pub(crate) fn add_return(
         &mut self,
@@ -216,6 +222,7 @@ impl Server {
     /// Starts the due returns, the latest first, so that a list regains its order.
     #[inline]
     pub(crate) fn start_item_returns(&mut self, host: &mut dyn Host) {
+        self.replicator.set_pending_return_count(self.undelivered_items.count_lasting_returns());
         if self.undelivered_items.is_empty() || self.get_partition_count().is_err() {
             return;
         }
