@@ -75,6 +75,16 @@ The swarm catches the three planted bugs within 6, 21 and 102 seeds.
 Servers store no map there. The mapless rebuild is deleted anyway, because such a cluster can still run release 0.3.0, which has it. A directory refuses 0.3.0 from the
 *prepared* version on, so servers store the map from that point, before it has term ids.
 
+## Detection before the finalization
+
+A file that 0.3.0 ignores could hold the map at feature version 0. It is not built, because the stored map is only one of three parts (reasoned):
+
+- The term ids, the stable revision and the witnesses are replicated state. They need Raft commands and a state format that a manager of 0.3.0 refuses. Without them, a rollback is visible only until the revisions catch up, and a second member may leave before any server has stored the first departure.
+- Restarted managers must wait for half of the servers. A server of 0.3.0 has no such file, so they would either wait for ever in a mixed cluster or count it unchecked. A leader of 0.3.0 checks nothing.
+- After a return to 0.3.0 the file becomes outdated without a sign, and would later vouch for rolled-back managers.
+
+Comparing revisions alone would pass `known_issue_rollback_of_the_managers_is_not_detected_before_the_finalization` and leave these cases open.
+
 ## Found by the full swarm
 
 Six of the first 17,000 seeds failed `convergence`, all after a restart of all managers with half of the servers' disks lost. Batches of 2,000 seeds had shown none.

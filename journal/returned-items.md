@@ -80,6 +80,16 @@ A review moved two further cases to the known issues:
   If clients acknowledged the replies of pops, the sweep could turn an unacknowledged one into a dead letter, which may be a duplicate anyway. That costs a write per idle session, and is not built.
 - **A stopped server with pending returns is removed.** `admin drain` and `admin remove` ask a running server. A count in the heartbeat would cover a stopped one too, unless it was cut off from the managers.
 
+## The removal of a stopped server
+
+A server now reports the number of its saved returns, and the managers replicate it with that of its superseded replicas. `admin remove` refuses a stopped server with either.
+
+| Option | Outcome (reasoned) |
+|---|---|
+| Refuse every stopped server that has not reported a clean stop | Complete, but the removal of each dead machine would need `--accept-data-loss`, which also overrides the check of superseded replicas. Release 0.3.0 documents it without |
+| Commit a record before a pop may be withheld | Complete, but blocking pops would need the managers |
+| **The last reported count** | Chosen. It misses a server that reached no manager after the pop. Before the finalization, only the current leader knows it |
+
 ## The grace period in the swarm
 
 The period of 30 s exceeds most runs of the swarm, which then rarely swept a hidden record: about 18,000 seeds missed the planted bug `expired_retry_is_applied`, where 500 had sufficed.
