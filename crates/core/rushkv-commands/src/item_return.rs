@@ -5,7 +5,7 @@
 
 use std::borrow::Cow;
 
-use rushkv_resp::limits::MAX_KEY_BYTES;
+use rushkv_resp::limits::{LimitError, MAX_KEY_BYTES, MAX_REQUEST_BYTES, check_limit};
 use rushkv_resp::{Reply, encode_request, parse_reply, split_arguments};
 use rushkv_types::{Epoch, Slot, Version, append_slot_suffix, compute_slot};
 
@@ -15,6 +15,14 @@ use crate::command::Command;
 const DEAD_LETTER_SUFFIX: &[u8] = b":rkv-undelivered";
 /// The longest prefix of a key that leaves room for both suffixes.
 const MAX_DEAD_LETTER_PREFIX_BYTES: usize = MAX_KEY_BYTES - 32;
+
+/// The most that a dead letter adds to an item, in its request or in its write.
+const DEAD_LETTER_BYTES_PER_ITEM: usize = 96;
+
+/// Fails unless the return and the dead letter of a pop of `item_count` items with `reply_bytes` each fit in one request.
+pub(crate) fn check_pop_size(reply_bytes: usize, item_count: usize) -> Result<(), LimitError> {
+    check_limit("pop", reply_bytes + item_count * DEAD_LETTER_BYTES_PER_ITEM, MAX_REQUEST_BYTES - (1 << 20))
+}
 
 /// From where a blocking pop takes its items.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

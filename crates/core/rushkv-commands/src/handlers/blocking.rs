@@ -11,6 +11,7 @@ use crate::arguments::{MultiPop, parse_saturating_double};
 use crate::command::Command;
 use crate::context::Context;
 use crate::error::{Failure, Result, fail_with};
+use crate::item_return::check_pop_size;
 use crate::list::End;
 use crate::spec::TimeoutPosition;
 use crate::view::ObjectType;
@@ -197,23 +198,27 @@ pub(crate) fn execute_brpoplpush(context: &mut Context<'_>, arguments: &[&[u8]])
     move_item(context, arguments, [End::Right, End::Left])
 }
 
-fn finish_multi_pop(context: &mut Context<'_>, popped_key: Option<&[u8]>) -> Result {
-    match popped_key {
-        Some(key) => context.record_pop(key),
-        None => finish_attempt(context, false),
-    }
+/// Runs `pop_items`, which takes up to `max_count` items and returns their key. It may take only what can be put back.
+fn attempt_multi_pop<'k>(
+    context: &mut Context<'_>,
+    max_count: usize,
+    pop_items: impl FnOnce(&mut Context<'_>) -> Result<Option<&'k [u8]>>,
+) -> Result {
+    let reply_offset = context.reply.buffer.len();
+    let Some(key) = pop_items(context)? else { return finish_attempt(context, false) };
+    let member_count = context.get_header(key)?.map_or(0, |header| header.member_count as usize);
+    check_pop_size(context.reply.buffer.len() - reply_offset, max_count.min(member_count))?;
+    context.record_pop(key)
 }
 
 pub(crate) fn execute_blmpop(context: &mut Context<'_>, arguments: &[&[u8]]) -> Result {
     let pop = MultiPop::parse_arguments(&arguments[2..], lists::parse_end)?;
     parse_timeout(arguments[1])?;
-    let popped_key = lists::pop_from_first_list(context, &pop)?;
-    finish_multi_pop(context, popped_key)
+    attempt_multi_pop(context, pop.count as usize, |context| lists::pop_from_first_list(context, &pop))
 }
 
 pub(crate) fn execute_bzmpop(context: &mut Context<'_>, arguments: &[&[u8]]) -> Result {
     let pop = MultiPop::parse_arguments(&arguments[2..], sorted_sets::parse_is_max)?;
     parse_timeout(arguments[1])?;
-    let popped_key = sorted_sets::pop_from_first_set(context, &pop)?;
-    finish_multi_pop(context, popped_key)
+    attempt_multi_pop(context, pop.count as usize, |context| sorted_sets::pop_from_first_set(context, &pop))
 }

@@ -1,11 +1,14 @@
 //! `RKV.RETURN` after the writes that can follow a blocking pop.
 
 use rushkv_commands::{
-    Environment, Key, MutationBuffer, ONCE_RETENTION_MS, View, admit_clear, build_session_name,
+    Environment, Key, MutationBuffer, ONCE_RETENTION_MS, PopSource, View, admit_clear, build_session_name,
 };
+use rushkv_resp::limits::MAX_REQUEST_BYTES;
 use rushkv_resp::native::Envelope;
+use rushkv_resp::split_arguments;
+use rushkv_types::{Epoch, Version};
 
-use crate::partition::{Partition, split_words};
+use crate::partition::{Partition, format_reply, split_words};
 
 /// Runs `writes`, where `+N` advances the time by N ms and `POP` is a blocking pop of `a`. Then returns `a`, and gives the
 /// replies of `LRANGE` and `PTTL`.
@@ -155,4 +158,30 @@ fn reply_of_a_native_pop_is_kept_for_as_long_as_its_items_may_return() {
     partition.run_command(&split_words("BLPOP q 0"), Some(envelope));
     let record = partition.get_header(Key::from_hidden(&build_session_name(envelope))).unwrap().unwrap();
     assert_eq!(record.expires_at, Some(ONCE_RETENTION_MS));
+}
+
+#[test]
+fn pop_is_refused_unless_its_return_and_its_dead_letter_fit_in_a_request() {
+    for (is_list, item_bytes, fitting_count, item_count) in
+        [(true, 8_000_000, 4, 5), (true, 6, 300_000, 310_000), (false, 20_000, 1_000, 1_700)]
+    {
+        let (mut partition, filler) = (Partition::default(), "x".repeat(item_bytes - 6));
+        let (push, pop, end, source) = match is_list {
+            true => ("RPUSH q", "BLMPOP", "LEFT", PopSource::ListHead),
+            false => ("ZADD q 1", "BZMPOP", "MIN", PopSource::SortedSet),
+        };
+        for index in 0..item_count {
+            partition.run_line(&format!("{push} {index:06}{filler}"));
+        }
+        let mut pop_items =
+            |count| partition.run_command(&split_words(&format!("{pop} 0 1 q {end} COUNT {count}")), None);
+        assert!(pop_items(item_count).starts_with(b"-ERR"), "{pop} has taken {item_count} items");
+        let reply = pop_items(fitting_count);
+        let item_return = source.build_return(&reply, Version(u64::MAX)).unwrap();
+        let dead_letter = item_return.encode_dead_letter(Some(Epoch(u64::MAX)));
+        assert!(item_return.command.len().max(dead_letter.len()) <= MAX_REQUEST_BYTES);
+        let reply = partition.run_command(&split_arguments(&dead_letter), None);
+        assert_eq!(format_reply(&reply), format!(":{fitting_count}"));
+        assert!(partition.mutations.as_bytes().len() <= MAX_REQUEST_BYTES);
+    }
 }
