@@ -25,8 +25,8 @@ const REPLY_BYTES_PER_ROUND: usize = 64 << 10;
 const REQUEST_COST_BYTES: usize = 256;
 /// The factor for the cost of the connections with an excess demand, which together get a seventh as much as their user's others.
 const EXCESS_COST_FACTOR: usize = 7;
-/// The factor for the size of the rounds of a RESP connection that sheds, whose replies then need fewer writes.
-const SHEDDING_ROUND_FACTOR: usize = 3;
+/// The least size of the rounds of a RESP connection that sheds, whose replies then need fewer writes.
+const MIN_SHEDDING_ROUND_SIZE: usize = 36;
 /// A connection that waits for the event loop is read at this interval, so that each read returns many requests.
 const READ_INTERVAL: Duration = Duration::from_millis(8);
 
@@ -268,16 +268,13 @@ impl Server {
             _ => {}
         }
         let is_throttled = schedule.position == Position::Throttled;
+        let is_shedding = !connection.is_native && schedule.input.is_shedding(self.now);
+        let min_request_count = if is_shedding { MIN_SHEDDING_ROUND_SIZE } else { 0 };
         let (max_request_count, max_reply_bytes) =
             match scheduler.has_scheduled() || scheduler.has_throttled() {
                 _ if is_throttled => (0, 0),
                 true => (
-                    scheduler.queue.get_round_size()
-                        * if !connection.is_native && schedule.input.is_shedding(self.now) {
-                            SHEDDING_ROUND_FACTOR
-                        } else {
-                            1
-                        },
+                    scheduler.queue.get_round_size().max(min_request_count),
                     self.turn.reply_bytes + REPLY_BYTES_PER_ROUND,
                 ),
                 false => (usize::MAX, usize::MAX),
