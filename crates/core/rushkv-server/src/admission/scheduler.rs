@@ -27,7 +27,7 @@ const REQUEST_COST_BYTES: usize = 256;
 const EXCESS_COST_FACTOR: usize = 7;
 /// The least size of the rounds of a RESP connection that sheds, whose replies then need fewer writes.
 const MIN_SHEDDING_ROUND_SIZE: usize = 36;
-/// A connection that waits for the event loop is read at this interval, so that each read returns many requests.
+/// An excess connection that waits for the event loop is read at this interval, so that each read returns many requests.
 const READ_INTERVAL: Duration = Duration::from_millis(8);
 
 /// For this long after a promotion, connections bring the backlog and the requests of the former primary.
@@ -189,6 +189,7 @@ impl Scheduler {
         now: Instant,
     ) -> bool {
         let is_waiting = schedule.position == Position::FairQueue
+            && schedule.input.is_excess(now)
             && schedule.input.get_backlog_duration(now) >= READ_INTERVAL;
         if std::mem::take(&mut schedule.was_read)
             && is_waiting
