@@ -87,7 +87,16 @@ fn overload_causes_no_reconfiguration_and_no_long_turn() {
     let report = run_passing_plan(&create_plan_with_leases(Scenario::Overload));
     assert!(get_figure(&report, "peak_ops_per_s") > 10_000.0, "{report}");
     // A saturated server replies once per turn. A budget that grows with the time for writing replies gives 58 ms.
-    assert!(report.measurement.compute_summary().reads.longest_outage.duration_ms < 42.0, "{report}");
+    assert!(get_figure(&report, "longest_turn_ms") < 42.0, "{report}");
+    let timeline = report.measurement.format_timeline();
+    let parse_row = |line: &str| line.split(',').map(|cell| cell.parse().unwrap()).collect::<Vec<f64>>();
+    let rows: Vec<_> = timeline.lines().skip(1).map(parse_row).collect();
+    let (read_outage_column, failed_column) = (5, 10);
+    for [previous, row, next] in rows.array_windows() {
+        // The outage that follows a partition's last refusal lasts until its next request, which is rare once the load has fallen.
+        let ends_shedding = previous[failed_column] + row[failed_column] > 0.0 && next[failed_column] == 0.0;
+        assert!(ends_shedding || row[read_outage_column] < 42.0, "{row:?} in {report}");
+    }
 }
 
 #[test]
