@@ -39,6 +39,7 @@ Each file records one design decision: the problem, the options with their figur
 - [Admission by queue delay](admission.md)
 - [A backlog after a fault, and the client's own traffic](backlog-or-surge.md)
 - [Serving the usual demand before a surge](usual-demand.md)
+- [Where the time goes in a surge](surge-stages.md)
 
 ## Managers and placement
 
