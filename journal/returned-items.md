@@ -68,6 +68,19 @@ The rule is now that a process keeps an item until a primary has accepted its re
 A dead letter can duplicate an item, if its pop never committed or an earlier attempt succeeded without a reply. It therefore goes to an operator and not to a consumer.
 The special cases that passed a reply to a client that had left, before the finalization, are deleted. Where no primary is reachable, as after a switchover, the server keeps its file, and `RKV.RETURNS` exports it.
 
+### Dead letters in the swarm
+
+Six of the first 18,000 swarm seeds failed because a scan found a dead letter that the history lacked (simulated). The usual cause is a pop that never committed, on a key without an earlier blocking pop.
+Its record is discarded with its entry, and the new primary cannot tell that from a swept record. The dead letter is then a duplicate. Dropping it if the pop is recent would rely on the clock of the sweep, and was not built.
+
+| Option for the oracle | Outcome (reasoned) |
+|---|---|
+| Ignore keys with the suffix | Accepts a dead letter of any item, and one that disappears |
+| Allow the key after any uncertain pop of its queue | Also covers histories of real processes, but checks neither the items nor that a server had them |
+| **Record the server's `HSET` as an uncertain write** | Chosen. Scans and the audit check it like any hash. It needs its own recorded return with the same key, items and scores, which needs its own unanswered pop |
+
+The swarm does not check that a dead letter was necessary; the scripts do. A history of real processes has no such write, so a scan that finds a dead letter there is still a violation.
+
 ## What remains, and why no store can prevent it
 
 Only the process that holds the connection knows whether it wrote the reply. The cluster has the same state in both cases, so it can neither return the item by itself nor keep it without delivering others twice.

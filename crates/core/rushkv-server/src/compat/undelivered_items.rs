@@ -174,6 +174,12 @@ impl Server {
         self.undelivered_items.returns.iter().map(|(&id, pending)| (id, &pending.item_return))
     }
 
+    /// Yields the id and the `HSET` of each unfinished return that has become a dead letter, for invariant checks.
+    pub fn iter_dead_letters(&self) -> impl Iterator<Item = (u64, Vec<u8>)> {
+        let returns = self.undelivered_items.returns.iter().filter(|(_, pending)| pending.is_dead_letter);
+        returns.map(|(&id, pending)| (id, pending.encode_attempt(WriteOutcome::Unknown)))
+    }
+
     /// Returns whether the connection `id` is closed, or the end of its input has arrived, even behind unread bytes.
     pub(crate) fn has_client_left(&self, host: &dyn Host, id: ConnectionId) -> bool {
         self.clients.has_input_ended(id) || host.has_received_input_end(id)

@@ -75,6 +75,18 @@ fn detects_wrong_payloads_positions_pops_and_random_keys() {
 }
 
 #[test]
+fn detects_dead_letter_without_recorded_write() {
+    let scan = r#"4 5 SCAN 0 MATCH {k}* -> ["0",["{k}l:rkv-undelivered"]]"#;
+    let dead_letter = "2 2 HSET {k}l:rkv-undelivered 7@3:0 a -> uncertain";
+    assert_nonlinearizable(&format!("0 1 BLPOP {{k}}l 1 -> uncertain \n ? \n {scan}"), dead_letter, "");
+    // A dead letter that one scan has found exists for all later reads.
+    let script = format!("{dead_letter} \n {scan} \n 6 7 ?");
+    assert_nonlinearizable(&script, scan.trim_start_matches("4 5 "), r#"SCAN 0 MATCH {k}* -> ["0",[]]"#);
+    let read = r#"6 7 HGETALL {k}l:rkv-undelivered -> ["7@3:0","?"]"#;
+    assert_nonlinearizable(&format!("{dead_letter} \n {read}"), "a", "b");
+}
+
+#[test]
 fn counterexample_shows_earlier_failed_writes_of_its_keys() {
     let script = "0 1 SET {k}a x -> failed \n 0 1 SET {k}b y -> failed \n 2 3 GET {k}a -> \"x\" \n 4 5 SET {k}a z -> failed";
     let report = check_history(&parse_script(script), &CheckSettings::default());
