@@ -61,3 +61,8 @@ Wrong guesses: the outage of 4.9 s in the restart of one zone was that of the ne
 | `off` | 5.8, 7.5, 6.6 | 35, 49, 56 | 9.5, 12.4, 10.4 | 50, 85, 75 | 12,000 | 1.67 |
 
 Pacing costs about 15% of the median, saves 39% of the packets and little CPU time, and has no clear effect on the p99. The bulk load of one machine failed with *overloaded* in this run.
+
+## Question of the run after the speed work
+
+Failure detection, pacing, shedding and the table writer have changed. Do the promises still hold at 300 servers through every fault, and what did each phase gain? The changes concern slow machines, expensive packets and 150
+clients at one hot server, which neither one machine nor 36 show. The cluster is the same as before, with 30 spare machines for the growth. The plan is `all-faults`, followed by the same loads beyond the capacity.
