@@ -172,7 +172,7 @@ The hosts counted 48 to 81% of 3 cores, so the large run had 3 cores too.
 
 ### 300 servers
 
-[docs/results/fleet.md](../docs/results/fleet.md) has the figures. The run took 19 minutes of 1,464 cores, of which 6 were the start of the machines.
+`docs/results/fleet.md` of commit a79fa6c6 has the figures, and [later runs](where-the-time-goes.md) their own entry. The run took 19 minutes of 1,464 cores, of which 6 were the start of the machines.
 
 - The old floor had one round trip for a read, which suited leases. Against it the read p99 is 3.9 times as high. The echo service now waits for two backups. The floor is a closed loop per server, so it omits some of each stall.
 - The first choice for comparing with the floor was the median load machine. Its floor samples ten servers and its load 300, so it misses the slow machines that every client meets. Both ratios are reported.

@@ -29,10 +29,10 @@ work (mostly the platform's tunnel, but also the sampler and the echo service), 
 | A read at 850,000 ops/s | 19.7 ms | 12.4 ms: the echo service with the same messages. Two bare round trips are 7.8 | Typical 19.7, slowest 1% 160 ms (limit 121) | 12% RushKV, 31% sending, 18% stolen, 4% disk, 35% idle. In the primary, a read waits 14.0 ms for its backups, and 0.2 for the loop and the disk | Waiting for others: above 50 ms, 90% of the time in the primary is the confirmation. No server has over 6% of those requests |
 | A write at that rate | 32.2 ms | 16.0 ms: the same with three syncs | Typical 32.2, slowest 1% 213 ms (limit 138) | The same machines. In the primary, 22.6 ms for the commit, 7.1 for the round trip of a TTL, 0.3 for the rest | The same: 69% commit, 29% round trip of a TTL |
 | One server freezes, 8 trials | 196 ms | About 60 ms: a timeout at the p99 of a round trip, and four round trips | Its partitions, in the median trial: 196 / 426 / 519 ms. Worst 1,261 | Waiting. Medians from the logs: detection 58 ms, the manager's commit 11, the map 7, reconciliation 22 | The peer with the longest timeout, and slow load machines |
-| All restart after 1 s | 4.1 s | 1.4 s: the processes have opened their stores at 1.35 s, and need six round trips | Started 1.35 / 1.62 / 2.15 s. Registered 2.66 / 2.71 / 2.75. Partitions served 2.93 / 3.12 / 3.32. Clients 3.96 / 4.10 / 4.14 | From 1 s to 4 s: 12% RushKV, 33% sending or stolen, 1% disk, 54% idle | Everyone waits: 1.3 s for the managers' quarantine and election, and clients 1 s for their own backoff |
+| All restart after 1 s | 4.1 s | 1.4 s: the processes have opened their stores at 1.35 s, and need six round trips | Started 1.35 / 1.62 / 2.15 s. Registered 2.66 / 2.71 / 2.75. Partitions served 2.93 / 3.12 / 3.32. Clients 3.96 / 4.10 / 4.14 | From 1 s to 4 s: 12% RushKV, 33% sending or stolen, 1% disk, 54% idle | Everyone waits 1.4 s for the managers' verification and election. Each client then waits for the slowest reconciliation |
 
 So the machines are not busy, and no phase has a long tail except the bulk load's. **They wait,** and the coordination must change: the round trip to the backups, the second one of a TTL, the timeouts after a fault,
-and the backoff after a restart. The bulk load waits too: its generator keeps 2,048 commands in flight, sends each in its own packet, and pauses for the slowest server.
+and the managers' start. The bulk load waits too: its generator keeps 2,048 commands in flight, sends each in its own packet, and pauses for the slowest server.
 
 Pushed further, for 8 s each:
 
@@ -47,7 +47,7 @@ Pushed further, for 8 s each:
 
 No reply was wrong, the histories were linearizable, and all members were identical afterwards.
 
-Wrong guesses: the outage of 4.9 s in the restart of one zone was that of the next phase, in an interval that spanned both (1.4 s is right). And the stalls that hurt most are the load machines':
+Wrong guesses: we first blamed the clients' backoff for the last second of the restart, but [the logs](shared-suspicion.md#restarts) show replies 70 ms after each reconciliation. The outage of 4.9 s in the restart of one zone was that of the next phase, in an interval that spanned both (1.4 s is right). And the stalls that hurt most are the load machines':
 15 of them had 76% of all waits over 400 ms.
 
 ### Pacing on the same machines
@@ -66,3 +66,48 @@ Pacing costs about 15% of the median, saves 39% of the packets and little CPU ti
 
 Failure detection, pacing, shedding and the table writer have changed. Do the promises still hold at 300 servers through every fault, and what did each phase gain? The changes concern slow machines, expensive packets and 150
 clients at one hot server, which neither one machine nor 36 show. The cluster is the same as before, with 30 spare machines for the growth. The plan is `all-faults`, followed by the same loads beyond the capacity.
+
+## After the speed work
+
+Measured in one run of commit 00ac91c7, by the same method. **These were other machines,** with a bare round trip of 2.8 ms instead of 3.9 and a third of the stolen time, so only the ratios to the limit compare.
+
+| Phase | Took | Limit | Ratio, and before | Half / 90% / last | Server machines up to the 90% | Why the last were last |
+|---|---|---|---|---|---|---|
+| Bulk load | 74 s | 2.2 s | 34, 43 | Load machines: 45 / 48 / 74 s | 25% RushKV, 35% sending, 7% stolen, 3% disk, 30% idle | Slower machines: the host withheld 1.0 to 1.6 cores from the last four load machines, and 0.13 from the median one |
+| A read at 850,000 ops/s | 10.5 ms | 7.1 ms | 1.5, 1.6 | Typical 10.5, slowest 1% 116 ms (limit 90) | 12% RushKV, 38% sending, 6% stolen, 3% disk, 40% idle. In the primary, 8.1 ms for its backups and 0.1 for the rest | Outside the servers: only 0.2% of the reads spent over 50 ms in one. The two busiest servers had a quarter of the slow requests |
+| A write at that rate | 17.3 ms | 8.4 ms | 2.1, 2.0 | Typical 17.3, slowest 1% 140 ms (limit 105) | The same machines. In the primary, 12.9 ms for the commit, 3.9 for the round trip of a TTL, 0.1 for the rest | Above 50 ms: 66% commit, 33% round trip of a TTL |
+| One server freezes, 10 trials | 127 ms | About 35 ms, counted as before | 3.6, 3.3 | Its partitions, in the median trial: 127 / 180 / 191 ms. Worst 298 | Waiting for the timeout; not divided again | The last partition now follows the typical one by 64 ms, instead of 323 |
+| All lose power | 9.3 s | 4.8 s: the platform had started half of the servers | 1.9 | Started 4.8 / 5.1 / 6.1 s. Registered 5.7 / 5.7 / 6.2. Partitions served 6.1 / 6.6 / 9.3 | Not sampled, because the power loss stops the sampler | Not diagnosed. Eight times the load arrived meanwhile |
+
+| Offered, to 330 servers | Served | Failed | p99 of those that succeeded | Before |
+|---|---|---|---|---|
+| 1,700,000 ops/s | All | None | 75 / 112 ms | 185 / 229 |
+| 3,400,000 | 3,391,000 | 0.33% | 809 / 1,984 | 911 / 2,892 |
+| 1,700,000 skewed writes/s | 1,539,000 | 9.6% | 1,173 | 7,930 |
+| 42,000 ops/s of 16 to 64 KiB | All | None | 598 / 731 | 58 / 75 |
+
+**A mistake spoiled two steps.** The platform's plan keeps the gaps between its steps, and the replacement of a machine took 64 s. So the power loss of all came 83 s late: after the recorded histories, and just before the
+step of 6,800,000 ops/s. That step had 1.2% failures and latencies of up to 15 s. Its backlog reached into the step with one hot key, which served 35,000 writes/s with a p99 of 1.7 s. Neither compares with the first run.
+The large values were ten times slower in the tail than before. Two servers had 95% of their slow requests; the cause is not diagnosed.
+
+### What stands in the way
+
+| Aim | Obstacle | Measurement |
+|---|---|---|
+| A write within twice its limit | 45% of the writes wait for a second round trip, and [every design without it](ttl-round-trip.md) gave a wrong expiry in the model | 3.9 of 16.9 ms in the primary |
+| The same, and reads | These links are congested, so `auto` paces them as `all` did | 6,240 packets/s per server against 6,150. A confirmation takes 2.9 bare round trips |
+| The p99 | The host withholds cores from a few machines, and every client meets them | The floor's own p99 is 13 times its median. A tenth of the machines lose over 0.5 cores |
+| 3 packets per request | Each client sends 19 requests/s to each server, so they share no packet | 1.5 packets from the client, and 2.2 from the servers |
+| A freeze within twice its limit | A shorter timeout fires on the ordinary stalls | 342 false failovers in 30 s already |
+| The bulk load | Its generator: one command per packet, and a pause for the slowest server. We did not change it | 14,000 packets/s for 13,700 commands/s |
+| 100 ms under overload | Requests queue in the tunnel of a hot machine, before the server can refuse them | Slow requests take 140 ms in the server, and the p99 is 0.8 to 2 s |
+
+## Question of a last, small run
+
+The platform delayed the power loss of all machines until the recorded histories had ended. The table writer is new: does a power loss of all, which drops unsynced data, lose an acknowledged write? A killed process
+keeps the page cache, so one machine cannot show it. Six servers and three load machines can: a power loss during the bulk load, one right after it, and three under a recorded history.
+
+Commit e840c8fe lost nothing in five power losses: one as the last load machine finished its bulk load, one right after it, and three under load. The histories had 50,520 completed and 109,237 checked requests without a violation.
+All 1.3 million replies were valid, no preloaded key that was read was missing, and the members were identical. The longest outage was 2.8 s.
+
+The four clusters used 351, 22, 494 and 2 core-hours.
