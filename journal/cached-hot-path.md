@@ -132,3 +132,22 @@ and both get their load at the same time. They then meet the same neighbours. Tw
 - **A write spans five to seven turns.** A p99 of 5 ms needs turns below 0.7 ms in 99% of the time, and so loops that are less than half busy with operations (calculated).
 - Not built: a thread for the sends to clients. It would take 84 of 470 µs from a turn, but need 0.6 to 1.7 of the three cores that checkpoints use (calculated), and only connections without TLS can be split.
 - Not built: more polls of the peers than of the clients. With the measured costs per send, the best ratio shortens a write by 5% (calculated).
+
+## Profile-guided optimization
+
+The earlier verdict, that it gains nothing, was noise. Paired runs with half of the keys showed -12%, -12% and -10% for native calls, and -3%, 0% and -3% for Redis pipelines 2,048 deep.
+[On the idle machine](../docs/results/performance.md#default-settings), the goodput rose from 1,447,000, 1,164,000 and 1,462,000 to 1,657,000, 1,632,000 and 1,664,000 ops/s, and the write p99 at 1,000,000 fell
+from 8.5-16 ms to 4.7-5.2. The gain in latency exceeds that in CPU time because a turn grows with 1 / (1 - utilization). Both builds were driven by the unoptimized generator, and the optimized one always ran second.
+
+| Option | Verdict |
+|---|---|
+| A profile in the repository, for every `cargo build` | Rejected. It is tied to one compiler, goes stale with each commit, and needs an absolute path |
+| Link-time optimization in the release profile | Not timed in pairs. Every test executable of the CI would pay for it |
+| A training run in `scripts/release` | Chosen. It adds 186 s on 32 cores, and nothing to the CI. The CI therefore tests another executable than the archive has |
+
+The training includes `peak.json` itself, with other seeds. Code that it does not reach is optimized for size; the cost for scripts, streams and backups is not measured.
+The allocator is unchanged: mimalloc takes 2 to 5% of a loop, nearly all of it in cache misses. A first training script hung, because servers end with `_exit` and a linker alias for it crashed them; they now write the profile themselves.
+
+**Still missed.** At 1,000,000 ops/s, one run of three met 5 ms for 20 s, and 60 s was not run. The goodput is 2 to 4% below 1,700,000. Redis connections met 5 ms at 850,000 in one run of three.
+With the unoptimized build they had a p99 of 4.7 s and of over 10 s in two runs, during which the balancer swapped 116 and 128 roles; the run without swaps had 13 ms. That was not traced.
+In three runs of `hot-key-writes`, the native client served 289,000 to 325,000 ops/s, and Redis connections 386,000 to 433,000.
