@@ -151,3 +151,9 @@ For an unknown library, one silence of 250 ms ended a redirected pipeline. That 
 | **Require the evidence of both libraries: a refused request is repeated behind a silence** | Chosen. A library that repeats its requests is refused once, as before |
 
 A client that sends a different write after each error is now refused for up to 5 s in that slot, instead of once. Its bytes equal those of the paused pipeline.
+
+## Open: role swaps under a continuous pipeline
+
+`rushkv bench --stock` sends no library name, and never pauses. At 100,000 ops/s on four servers of a busy machine, three cancelled drains (50 to 60 role swaps) gave these write p99s, alternating: 3.0 and 6.6 s
+at a79fa6c6, and 8.1 and 5.4 s at e840c8fe. One run of the latter had 24 calls that got `MOVED` until their timeout of 15 s. So the seconds are older than 6e7fee04, which may still lengthen them.
+The probable cause is that a refusal of a slot lasts for `MAX_PIPELINE_DURATION` on a connection without a silence. That was not traced, and no run had an idle machine.
