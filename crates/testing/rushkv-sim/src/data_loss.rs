@@ -77,7 +77,22 @@ impl Simulation {
         let mut removed_servers = self.finalize_without_absent_servers()?;
         let mut result = self.execute_admin_request(&preview)?;
         if let Ok(AdminReply::Recovery { silent_servers, plan: None, .. }) = result.clone() {
-            for server in silent_servers {
+            // An operator does not remove a server that runs and is reachable: it is about to report its logs.
+            let is_reachable = |address: &String| {
+                self.cluster.map.stores.iter().filter(|(_, store)| store.info.client_address == *address).any(
+                    |(&store, _)| {
+                        self.cluster.find_store(&self.world, store).is_some_and(|machine| {
+                            self.cluster
+                                .get_replicator(machine)
+                                .is_some_and(|replicator| replicator.get_member().store == store)
+                                && !self.injector.unavailable_machines.contains(&machine)
+                        })
+                    },
+                )
+            };
+            let (reachable_servers, absent_servers): (Vec<_>, Vec<_>) =
+                silent_servers.into_iter().partition(is_reachable);
+            for server in absent_servers {
                 removed_servers.push(server.clone());
                 self.repeat_admin_request(&AdminRequest::Abandon { server })?;
             }
@@ -85,6 +100,9 @@ impl Simulation {
                 // A removal can let a partition recover by itself, which outdates `partitions`.
                 Ok(AdminReply::Error { message }) if message.contains("can recover without loss") => {
                     Ok(AdminReply::Pending { message })
+                }
+                Ok(AdminReply::Recovery { plan: None, .. }) if !reachable_servers.is_empty() => {
+                    Ok(AdminReply::Pending { message: format!("{reachable_servers:?} have not reported") })
                 }
                 result => result,
             };
