@@ -306,3 +306,8 @@ Seeds 300,000,000 to 300,099,999 at 4691321 had three failures: the oracle's err
 `abandoned_fragments_are_kept` made a first fragment continue an incomplete sequence. That needs two sequences with no entry between them. The swarm reached this after
 2,333 seeds, probably through the discarded executions of `bug-N-clients-1`; after that fix it missed the bug in 20,000. The planted bug now also keeps the fragments across
 other entries, which is the same rule. `first_fragment_or_any_whole_entry_abandons_an_incomplete_sequence` checks each half directly, because older logs can hold the first case.
+
+## The operator removed a running server
+
+timeout-swarm seed 2685 ended with `UnexpectedStop`. After a rebuild of the managers, the preview of a recovery named a server as silent 0.3 ms before it registered. The simulated operator removed it, and the server stopped, as a removed one
+must. The refusal tells a real operator to start such a server or to remove it if its disk is lost. The simulated one now waits for a server that runs and is reachable, so one that never reports fails the run at the recovery's deadline.
