@@ -87,3 +87,9 @@ The writes of a batch still share the standby's version. A standby's archive sti
 
 After the fix, 12 switchovers beside kills, freezes, restarts of all servers, and kills of the agent and of the command gave no violation: 14,479 answered operations were linearizable, and the feed had all 18,446 typed writes.
 An earlier run reported five failed requests during a restart of all servers, because its proxy lacked the `--reply-timeout=15000` that the audit's check of availability assumes.
+
+## Reads on a slow link
+
+Seed 846 of `standby-swarm` never caught up (simulated). Its links carried about 13 KB/s, so each log read of 128 KiB exceeded the call timeout of 5 s, and the agent repeated it with the same size.
+A longer timeout would only move the limit. From the second timeout without a stored batch, the agent now divides the size by four, and each write of under 1 s multiplies it again.
+Growth after a fast *read* was rejected, because it would undo each reduction if only the standby's link is slow. A single write that exceeds the timeout by itself still stops the partition's replication.

@@ -18,6 +18,10 @@ use crate::{PairState, PairStatus, Side};
 const STATUS_LIFETIME: Duration = Duration::from_secs(1);
 /// A read of the log that has no permit of [`AgentSettings::max_large_read_count`] has this fraction of the size.
 const SMALL_READ_DIVISOR: u32 = 8;
+/// A call that fails after this time may have been too large for its link. A write that ends sooner permits larger reads.
+const SLOW_CALL_DURATION: Duration = Duration::from_secs(1);
+/// The factor by which [`ReadLimit::max_bytes`] shrinks and grows.
+const READ_LIMIT_FACTOR: u32 = 4;
 
 /// What an [`Agent`] does.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -78,8 +82,41 @@ pub struct TransferCall {
     pub command: Vec<u8>,
 }
 
+/// Reduces the reads of a partition until their data crosses a slow link within the call timeout.
+#[derive(Default)]
+struct ReadLimit {
+    max_bytes: Option<u32>,
+    /// The size of the last read, until its data has been stored or dropped.
+    requested_bytes: Option<u32>,
+    /// Whether a transfer has timed out since the last one that was stored. One timeout is usually a failover.
+    has_timed_out: bool,
+}
+
+impl ReadLimit {
+    /// Returns the size of a read that would have `max_bytes` on a fast link.
+    fn start_read(&mut self, max_bytes: u32) -> u32 {
+        *self.requested_bytes.insert(max_bytes.min(self.max_bytes.unwrap_or(u32::MAX)))
+    }
+
+    fn record_failure(&mut self, duration: Duration) {
+        if let Some(bytes) = self.requested_bytes.take().filter(|_| duration >= SLOW_CALL_DURATION)
+            && std::mem::replace(&mut self.has_timed_out, true)
+        {
+            self.max_bytes = Some((bytes / READ_LIMIT_FACTOR).max(1));
+        }
+    }
+
+    fn record_write(&mut self, duration: Duration) {
+        self.has_timed_out = false;
+        if duration < SLOW_CALL_DURATION {
+            self.max_bytes = self.max_bytes.and_then(|bytes| bytes.checked_mul(READ_LIMIT_FACTOR));
+        }
+    }
+}
+
 #[derive(Default)]
 struct Task {
+    read_limit: ReadLimit,
     pair: PairStatus,
     /// When the last call of each side has ended.
     status_times: [Instant; 2],
@@ -218,6 +255,7 @@ impl Agent {
             return Ok((write.side, self.encode_write(write, *offset)));
         }
         self.large_reads.remove(&partition);
+        task.read_limit.requested_bytes = None;
         if self.goal == Goal::Inspect && task.last_error.is_some() && task.status_times[1] > Instant::ZERO {
             return Err(Instant::NEVER);
         }
@@ -250,15 +288,19 @@ impl Agent {
                 Ok(request)
             }
             _ if now < task.next_read_at => Err(task.next_read_at),
-            Step::ReadPage(side, start, next_key) => Ok((
-                side,
-                encode_message(&TransferRequest::ReadPage { start, next_key: &next_key, max_bytes }),
-            )),
+            Step::ReadPage(side, start, next_key) => {
+                let max_bytes = task.read_limit.start_read(max_bytes);
+                Ok((
+                    side,
+                    encode_message(&TransferRequest::ReadPage { start, next_key: &next_key, max_bytes }),
+                ))
+            }
             Step::ReadLog(side, cursor) => {
                 let is_large = task.has_backlog
                     && self.large_reads.len() < self.settings.max_large_read_count
                     && self.large_reads.insert(partition);
                 let max_bytes = if is_large { max_bytes } else { max_bytes / SMALL_READ_DIVISOR };
+                let max_bytes = task.read_limit.start_read(max_bytes);
                 Ok((side, encode_message(&TransferRequest::ReadLog { cursor, max_bytes })))
             }
         }
@@ -372,6 +414,7 @@ impl Agent {
                 {
                     self.refusal = Some(error.clone()).filter(|_| self.goal != Goal::Replicate);
                 }
+                task.read_limit.record_failure(now - sent_at);
                 (task.pair.0[side as usize], task.has_read_end, task.last_error) = (None, false, Some(error));
                 return self.timers.push(Reverse((now + settings.poll_interval, partition)));
             }
@@ -384,6 +427,7 @@ impl Agent {
                 if payload_bytes > part_bytes && offset < payload_bytes && record == write.expected.as_ref() {
                     task.write = Some((write, offset + part_bytes));
                 } else if record == Some(&write.record) {
+                    task.read_limit.record_write(now - sent_at);
                     (self.copied_bytes, task.last_error) = (self.copied_bytes + payload_bytes as u64, None);
                 } else {
                     task.forget_other_status(side);
@@ -450,5 +494,26 @@ fn decode_reply(bytes: &[u8]) -> Result<TransferReply, String> {
         Some(Reply::Error(message)) => Err(String::from_utf8_lossy(&message).into_owned()),
         reply => (reply.as_ref().and_then(Reply::as_bytes).and_then(decode_message))
             .ok_or_else(|| "the reply is no transfer reply of this release".to_owned()),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn reads_shrink_after_repeated_timeouts_and_grow_after_fast_writes() {
+        let (mut limit, timeout) = (ReadLimit::default(), Duration::from_secs(5));
+        let sizes = [Duration::ZERO, timeout, timeout, timeout].map(|duration| {
+            let size = limit.start_read(4096);
+            limit.record_failure(duration);
+            size
+        });
+        assert_eq!(sizes, [4096, 4096, 4096, 1024]);
+        let sizes = [timeout, Duration::ZERO, Duration::ZERO, Duration::ZERO].map(|duration| {
+            limit.record_write(duration);
+            limit.start_read(4096)
+        });
+        assert_eq!(sizes, [256, 1024, 4096, 4096]);
     }
 }
