@@ -73,6 +73,24 @@ which does not help if both are. The 3.6 s of the fourth run have no logs, and t
 After the restart of all, a client's first reply followed its partition's reconciliation by 70 ms (p90 190, p99 420), so the clients' backoff is not the cause. Of the 1.9 s from the start of the processes to service, the managers' verification
 took 1.05 s, their election 0.35, the registrations 0.15 and the recoveries 0.3. The waits of 5 s after the fourth run's power loss did not recur after this kill, and stay undiagnosed.
 
+## One machine
+
+Measured with `benchmarks/outages.py` on an idle machine with 32 cores, in one run per build, so small differences mean nothing. Each figure is the longest request of a trial in milliseconds. None failed.
+
+| Fault | Target | a79fa6c6 | e2f0b127 |
+|---|---|---|---|
+| One of 12 servers freezes at 100,000 ops/s | 30 | 38, 41, 45, 40, 38 | 38, 35, 38, 43, 37 |
+| It is killed | 30 | 49, 48, 44, 40, 40 | 39, 37, 36, 38, 37 |
+| One of six freezes at 600,000 ops/s on nine cores | 60 | Not run | 116, 64, 93, 151, 288 |
+| One of six freezes at 50,000 ops/s, beside two busy loops per core | | 157, 155 | 122, 107, 114 |
+
+At 600,000 ops/s, 89,000 to 836,000 requests took over 5 ms (target 10,000). Its preload had 1,764 failovers without a fault, and the victim of the second trial had no primary left.
+
+One of four pinned servers lost three quarters of its core at half of their capacity. The longest request took 191 ms, and the next second had 33; later seconds reached 116. Two runs on a busy machine took 734 and 402 ms, and the latter failed
+5,490 requests. Both became slow again seconds after the relief. A deficit that lasts while the server waits for half of its demand was not built: on the fleet, the median server does that.
+
 ## What stands in the way
+
+On one machine, 24 of the 38 ms are the timeout. On a busy one, the last of a server's 170 partitions reconciled 27 to 59 ms after the first verdict. The target of 30 needs a shorter timeout, and so more false failovers.
 
 The planner assumes that all servers have the same capacity, and a saturated server keeps its hot partition. On these machines, whose speeds differ by a factor of two, the tail needs a placement by measured capacity.
