@@ -87,6 +87,7 @@ impl<'a> Context<'a> {
                 let is_absent = !self.is_write && header.is_expired(self.environment.partition_time);
                 if is_absent { Ok(None) } else { Err(Failure::ExpiredKey) }
             }
+            Some(header) if header.is_hash_without_members() => Err(Failure::DamagedHash),
             header => Ok(header),
         }
     }
@@ -96,6 +97,7 @@ impl<'a> Context<'a> {
     pub(crate) fn get_replaced_header(&self, key: &[u8]) -> Result<Option<Header<'a>>> {
         match self.view.get_header(Key::from_user(key))? {
             Some(header) if header.is_expired(self.environment.now) => Err(Failure::ExpiredKey),
+            Some(header) if header.is_hash_without_members() => Err(Failure::DamagedHash),
             header => Ok(header),
         }
     }

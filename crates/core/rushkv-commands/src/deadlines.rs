@@ -18,6 +18,13 @@ impl Environment {
         self.now.max(self.latest_wall_time)
     }
 
+    /// Returns the time that a client gets or that is stored, and from which a duration may be counted later. In a doubt, it is the
+    /// latest one, so that no such duration ends early.
+    #[inline]
+    pub(crate) fn get_timestamp(&self) -> WallTime {
+        if self.get_doubt_ms() > 0 { self.latest_wall_time } else { self.now }
+    }
+
     /// Returns the doubt in milliseconds, or 0 if the clocks agree.
     #[inline]
     fn get_doubt_ms(&self) -> u64 {

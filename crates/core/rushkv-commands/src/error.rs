@@ -87,6 +87,8 @@ pub(crate) enum Failure {
     Miss,
     /// A key has expired, and must be deleted before the command runs.
     ExpiredKey,
+    /// A hash is inconsistent, and must be [repaired](crate::hash_repair) before the command runs.
+    DamagedHash,
     /// The command must wait for its keys. The request has no reply and no effect.
     Blocked,
     /// The result depends on which clock is correct. The request has no reply and no effect.

@@ -4,6 +4,8 @@ mod batch;
 mod clear;
 mod full_disk;
 
+use std::mem::replace;
+
 use rushkv_resp::limits::{LimitError, check_limit};
 use rushkv_resp::native::{Batch, Envelope};
 use rushkv_resp::{Protocol, ReplyWriter};
@@ -15,9 +17,10 @@ use crate::collection::encode_member_element;
 use crate::command::Command;
 use crate::containment::contain_panic;
 use crate::context::{Context, Environment};
-use crate::error::{CommandError, Failure, PANIC_ERROR, Result};
+use crate::error::{CORRUPT_DATA, CommandError, Failure, PANIC_ERROR, Result};
 use crate::field_deadlines::purge_expired_fields;
 use crate::handlers::blocking::BlockingMode;
+use crate::hash_repair::repair_hash;
 use crate::mutation::{MutationBuffer, MutationMark};
 use crate::notifications::{Event, list_command_events, list_field_expiry_events};
 use crate::once::{Admission, SessionSlot};
@@ -26,7 +29,7 @@ use crate::owned_request::SharedBuffer;
 use crate::pop_records::PARTITION_RECORD_KEY;
 use crate::publications::{Audience, Publication};
 use crate::scripting::{ScriptAccess, ScriptSlot};
-use crate::view::{Key, Miss, View};
+use crate::view::{Key, Miss, ObjectType, View};
 
 /// The least effective [`View::get_max_write_bytes`]. It admits the strings of the largest request.
 const MIN_WRITE_LIMIT_BYTES: usize = 33 << 20;
@@ -443,7 +446,7 @@ impl<'a> Execution<'a> {
         if command.arguments.len() > MAX_UNCHARGED_ARGUMENTS {
             self.overlay.charge_work(WORK_UNITS_PER_ARGUMENT * command.arguments.len() as u64)?;
         }
-        let mut has_deleted_expired_data = false;
+        let (mut has_deleted_expired_data, mut has_repaired_hashes) = (false, false);
         loop {
             let (reply_length, mutation_offset) = (self.reply.buffer.len(), self.mutations.mark_offset());
             let Err(failure) = self.run_handler(command, is_nested) else {
@@ -456,10 +459,12 @@ impl<'a> Execution<'a> {
             self.mutations.truncate(mutation_offset);
             let failure = match failure {
                 // Outside a transaction or script the deletions remain, so repetitions finish them.
-                Failure::ExpiredKey if has_deleted_expired_data => Failure::Error(TOO_MANY_EXPIRED_FIELDS),
+                Failure::ExpiredKey if replace(&mut has_deleted_expired_data, true) => {
+                    Failure::Error(TOO_MANY_EXPIRED_FIELDS)
+                }
+                Failure::DamagedHash if replace(&mut has_repaired_hashes, true) => CORRUPT_DATA.into(),
                 failure => failure,
             };
-            has_deleted_expired_data = true;
             match failure {
                 Failure::Error(error) if error.is_refusal && is_nested => return Err(Abort::Refused(error)),
                 Failure::Error(error) => {
@@ -474,6 +479,7 @@ impl<'a> Execution<'a> {
                     return Err(Abort::Miss);
                 }
                 Failure::ExpiredKey => self.delete_expired_keys(command)?,
+                Failure::DamagedHash => self.repair_hashes(command)?,
             }
         }
     }
@@ -544,7 +550,28 @@ impl<'a> Execution<'a> {
         Ok(())
     }
 
+    #[cold]
+    fn repair_hashes(&mut self, command: Command<'_>) -> std::result::Result<(), Miss> {
+        command.get_keys().into_iter().try_for_each(|key| self.repair_hash(Key::from_user(key)))
+    }
+
+    /// Repairs `key` if it is a hash, and deletes the expired fields that this reveals.
+    fn repair_hash(&mut self, key: Key<'_>) -> std::result::Result<(), Miss> {
+        if let Some(header) =
+            self.overlay.get_header(key)?.filter(|header| header.object_type == ObjectType::Hash)
+        {
+            repair_hash((&self.overlay, key), header, self.environment.get_write_version(), self.mutations)?;
+            self.overlay.absorb_mutations(self.mutations)?;
+        }
+        self.delete_expired_data(key).map(drop)
+    }
+
     fn delete_if_expired(&mut self, key: Key<'_>) -> std::result::Result<(), Miss> {
+        if self.delete_expired_data(key)? { Ok(()) } else { self.repair_hash(key) }
+    }
+
+    /// Deletes `key` or its fields if they have expired. Returns false if it is a damaged hash.
+    fn delete_expired_data(&mut self, key: Key<'_>) -> std::result::Result<bool, Miss> {
         match self.overlay.get_header(key)? {
             Some(header) if header.is_expired(self.environment.now) => {
                 self.mutations.push_key_deletion(key, &header);
@@ -555,7 +582,9 @@ impl<'a> Execution<'a> {
             Some(header) => {
                 let mutation_offset =
                     self.options.audience.receives_events.then(|| self.mutations.mark_offset());
-                purge_expired_fields((&self.overlay, key), header, &self.environment, self.mutations)?;
+                if !purge_expired_fields((&self.overlay, key), header, &self.environment, self.mutations)? {
+                    return Ok(false);
+                }
                 if let Some(offset) = mutation_offset {
                     self.record_events(list_field_expiry_events(
                         self.overlay.get_view(),
@@ -566,7 +595,7 @@ impl<'a> Execution<'a> {
             None => {}
         }
         self.overlay.absorb_mutations(self.mutations)?;
-        Ok(())
+        Ok(true)
     }
 
     #[cold]

@@ -20,7 +20,7 @@ use crate::collection::{
     Collection, ElementName, SCORES_END, SCORES_START, decode_member_element, encode_member_element,
 };
 use crate::context::{Context, Environment, MAX_MUTATION_BYTES};
-use crate::error::{CORRUPT_DATA, Result};
+use crate::error::{Failure, Result};
 use crate::mutation::{Change, MutationBuffer, read_varint, write_varint};
 use crate::view::{ElementScan, Header, Key, Miss, ObjectType, View};
 
@@ -31,9 +31,13 @@ const MAX_PURGED_FIELDS: u64 = 1 << 17;
 const MAX_PURGE_BYTES: usize = MAX_MUTATION_BYTES / 3;
 /// The size of the deletion of an element, without its key and its field.
 const MIN_DELETION_BYTES: usize = 10;
+/// The cost of the three deletions of a field, each of which is encoded and added to an overlay.
+const WORK_UNITS_PER_PURGED_FIELD: u64 = 3 * 16;
+/// A command looks up the deadline elements of this many fields before it purges them. Each may need a load.
+const MAX_VERIFIED_FIELDS: usize = 256;
 
 /// The number of fields that have a deadline, and the exact range of their deadlines.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) struct DeadlineSummary {
     pub(crate) field_count: u64,
     pub(crate) earliest: WallTime,
@@ -46,13 +50,19 @@ impl DeadlineSummary {
         Some(Self { field_count: read_number()?, earliest: read_number()?, latest: read_number()? })
     }
 
+    /// Returns `summary` with `deadline`, which is not before its deadlines.
+    pub(crate) fn append_deadline(summary: Option<Self>, deadline: WallTime) -> Self {
+        let summary = summary.unwrap_or(Self { field_count: 0, earliest: deadline, latest: deadline });
+        Self { field_count: summary.field_count + 1, latest: deadline, ..summary }
+    }
+
     /// Returns the range of the index elements.
     fn get_index_range(self) -> Range<ElementName> {
         encode_index_element(self.earliest, &[])
             ..self.latest.checked_add(1).map_or(SCORES_END.into(), |time| encode_index_element(time, &[]))
     }
 
-    fn encode_value(self) -> Vec<u8> {
+    pub(crate) fn encode_value(self) -> Vec<u8> {
         let mut value = Vec::new();
         if self.field_count > 0 {
             [self.field_count, self.earliest, self.latest]
@@ -79,12 +89,12 @@ pub(crate) fn decode_deadline(value: &[u8]) -> Option<WallTime> {
     value.try_into().ok().map(WallTime::from_be_bytes)
 }
 
-fn encode_index_element(deadline: WallTime, field: &[u8]) -> ElementName {
+pub(crate) fn encode_index_element(deadline: WallTime, field: &[u8]) -> ElementName {
     [INDEX_START, &deadline.to_be_bytes(), field].into_iter().flatten().copied().collect()
 }
 
-fn decode_index_element(element: &[u8]) -> Option<(WallTime, &[u8])> {
-    let (&deadline, field) = element.get(INDEX_START.len()..)?.split_first_chunk()?;
+pub(crate) fn decode_index_element(element: &[u8]) -> Option<(WallTime, &[u8])> {
+    let (&deadline, field) = element.strip_prefix(INDEX_START)?.split_first_chunk()?;
     Some((WallTime::from_be_bytes(deadline), field))
 }
 
@@ -97,7 +107,12 @@ fn scan_index<'a>(
     mut visit: impl FnMut(WallTime, &'a [u8]) -> bool,
 ) -> std::result::Result<(), Miss> {
     let Range { start, end } = summary.get_index_range();
-    let scan = ElementScan { start: &start, end: &end, is_reverse, limit: limit.min(summary.field_count) };
+    let scan = ElementScan {
+        start: &start,
+        end: &end,
+        is_reverse,
+        limit: limit.min(summary.field_count.saturating_add(1)),
+    };
     view.scan_elements(key, scan, &mut |element, _| {
         decode_index_element(element).is_some_and(|(deadline, field)| visit(deadline, field))
     })
@@ -110,7 +125,8 @@ pub struct FieldPurge {
     time: WallTime,
     fields: Vec<(WallTime, Vec<u8>)>,
     /// The earliest deadline that remains.
-    next_deadline: WallTime,
+    next_deadline: Option<WallTime>,
+    member_count: u64,
     key_bytes: usize,
     /// The size of the mutations that may still be added, after those of the first field.
     remaining_bytes: usize,
@@ -121,8 +137,15 @@ impl FieldPurge {
     /// about `max_bytes` at most.
     pub fn new(key: Key<'_>, header: Header<'_>, time: WallTime, max_bytes: usize) -> Option<Self> {
         let summary = header.get_field_deadlines().filter(|summary| summary.earliest <= time)?;
-        let (next_deadline, key_bytes) = (summary.latest, key.name.len());
-        Some(Self { summary, time, fields: Vec::new(), next_deadline, key_bytes, remaining_bytes: max_bytes })
+        Some(Self {
+            summary,
+            time,
+            fields: Vec::new(),
+            next_deadline: None,
+            member_count: header.member_count,
+            key_bytes: key.name.len(),
+            remaining_bytes: max_bytes,
+        })
     }
 
     /// Returns the bounds of the elements that [`Self::visit_element`] needs, in ascending order.
@@ -154,12 +177,36 @@ impl FieldPurge {
             let byte_count = 3 * (MIN_DELETION_BYTES + self.key_bytes + field.len());
             self.remaining_bytes = self.remaining_bytes.saturating_sub(byte_count);
             self.fields.push((deadline, field.to_vec()));
+        } else {
+            self.next_deadline = Some(deadline);
         }
-        self.next_deadline = deadline;
         is_purged
     }
 
-    /// Appends the write at `version`. `key` and `header` are those of [`Self::new`].
+    /// Returns whether the visited elements agree with the header. Otherwise the hash needs a [`crate::HashRepair`].
+    pub fn is_consistent(&self) -> bool {
+        let purged_count = self.fields.len() as u64;
+        self.fields.first().is_some_and(|&(deadline, _)| deadline == self.summary.earliest)
+            && purged_count < self.member_count
+            && match self.next_deadline {
+                Some(_) => purged_count < self.summary.field_count,
+                None => purged_count == self.summary.field_count,
+            }
+    }
+
+    /// Returns whether the first fields have the deadlines that the index gives them.
+    fn verify_deadlines(&self, view: &dyn View, key: Key<'_>) -> std::result::Result<bool, Miss> {
+        let mut result = Ok(true);
+        for (deadline, field) in self.fields.iter().take(MAX_VERIFIED_FIELDS) {
+            // The loop continues after a miss, so that all misses share a round of loads.
+            let value = view.get_element(key, &encode_deadline_element(field));
+            result = result
+                .and_then(|is_equal| Ok(is_equal & (value?.and_then(decode_deadline) == Some(*deadline))));
+        }
+        result
+    }
+
+    /// Appends the write at `version`, if [`Self::is_consistent`]. `key` and `header` are those of [`Self::new`].
     pub fn push_mutations(
         &self,
         key: Key<'_>,
@@ -178,28 +225,32 @@ impl FieldPurge {
         }
         let purged_count = self.fields.len() as u64;
         let field_count = self.summary.field_count - purged_count;
-        let value =
-            &DeadlineSummary { field_count, earliest: self.next_deadline, ..self.summary }.encode_value();
+        let earliest = self.next_deadline.unwrap_or(self.summary.latest);
+        let value = &DeadlineSummary { field_count, earliest, ..self.summary }.encode_value();
         let member_count = header.member_count - purged_count;
         mutations.push_change(key, Change::PutHeader(Header { version, member_count, value, ..header }));
     }
 }
 
 /// Appends the deletion of the expired fields of the hash with `header`, which also has a field that has not expired.
-/// If they are very many, some remain.
+/// If they are very many, some remain. Returns false, and appends nothing, if the hash is damaged.
 pub(crate) fn purge_expired_fields(
     (view, key): (&dyn View, Key<'_>),
     header: Header<'_>,
     environment: &Environment,
     mutations: &mut MutationBuffer,
-) -> std::result::Result<(), Miss> {
+) -> std::result::Result<bool, Miss> {
     let max_bytes = MAX_PURGE_BYTES.saturating_sub(mutations.as_bytes().len());
-    let Some(mut purge) = FieldPurge::new(key, header, environment.now, max_bytes) else { return Ok(()) };
+    let Some(mut purge) = FieldPurge::new(key, header, environment.now, max_bytes) else { return Ok(true) };
     scan_index((view, key), purge.summary, false, MAX_PURGED_FIELDS + 1, |deadline, field| {
         purge.visit_field(deadline, field)
     })?;
-    purge.push_mutations(key, header, environment.get_write_version(), mutations);
-    Ok(())
+    view.charge_work(WORK_UNITS_PER_PURGED_FIELD * purge.fields.len() as u64)?;
+    let is_consistent = purge.is_consistent() && purge.verify_deadlines(view, key)?;
+    if is_consistent {
+        purge.push_mutations(key, header, environment.get_write_version(), mutations);
+    }
+    Ok(is_consistent)
 }
 
 /// A field that exists.
@@ -236,6 +287,11 @@ impl<'a> ExpiringHash<'a> {
                 let deadline =
                     self.summary.map_or(Ok(None), |_| view.get_element(key, &encode_deadline_element(name)));
                 let (value, deadline) = (self.hash.get_value(name)?, deadline?.and_then(decode_deadline));
+                if let Some((deadline, summary)) = deadline.zip(self.summary)
+                    && (value.is_none() || !(summary.earliest..=summary.latest).contains(&deadline))
+                {
+                    return Err(Failure::DamagedHash);
+                }
                 entry.insert([value.map(|value| Field { value, deadline }); 2])
             }
         };
@@ -284,6 +340,18 @@ impl<'a> ExpiringHash<'a> {
         Ok(Some(result))
     }
 
+    /// Returns the number of deadlines that remain after the removal of `removed_count`. Before the header loses its last
+    /// deadline or gets its first one, this verifies that it has counted all.
+    fn count_kept_deadlines(&self, removed_count: u64) -> Result<u64> {
+        let stored_count = self.summary.map_or(0, |summary| summary.field_count);
+        let scan =
+            ElementScan { start: SCORES_START, end: INDEX_START, is_reverse: false, limit: stored_count + 1 };
+        match stored_count.checked_sub(removed_count) {
+            Some(0) if self.hash.count_scanned_elements(scan)? != stored_count => Err(Failure::DamagedHash),
+            kept_count => kept_count.ok_or(Failure::DamagedHash),
+        }
+    }
+
     /// Writes the changed fields and the header. With `is_touched`, the key gets a new version even without a change.
     pub(crate) fn save_changes(self, context: &mut Context<'_>, is_touched: bool) -> Result {
         let (key, mut member_count, mut is_changed) = (self.hash.key, self.hash.member_count, is_touched);
@@ -316,7 +384,9 @@ impl<'a> ExpiringHash<'a> {
                 removed_deadlines.extend(old_deadline);
                 added_deadlines.extend(deadline);
             }
-            member_count = member_count + u64::from(current.is_some()) - u64::from(stored.is_some());
+            member_count = (member_count + u64::from(current.is_some()))
+                .checked_sub(u64::from(stored.is_some()))
+                .ok_or(Failure::DamagedHash)?;
             is_changed = true;
             context.check_output_size()?;
         }
@@ -327,10 +397,11 @@ impl<'a> ExpiringHash<'a> {
         }
         let [earliest, latest] =
             [false, true].map(|is_latest| self.find_remaining_deadline(&removed_deadlines, is_latest));
+        let has_deadlines = self.summary.is_some() || !added_deadlines.is_empty();
         let kept_count =
-            self.summary.map_or(0, |summary| summary.field_count).checked_sub(removed_deadlines.len() as u64);
+            if has_deadlines { self.count_kept_deadlines(removed_deadlines.len() as u64)? } else { 0 };
         let summary = DeadlineSummary {
-            field_count: kept_count.ok_or(CORRUPT_DATA)? + added_deadlines.len() as u64,
+            field_count: kept_count + added_deadlines.len() as u64,
             earliest: added_deadlines.iter().copied().chain(earliest?).min().unwrap_or(0),
             latest: added_deadlines.iter().copied().chain(latest?).max().unwrap_or(0),
         };

@@ -26,6 +26,7 @@ mod field_deadlines;
 mod glob;
 mod growth;
 mod handlers;
+mod hash_repair;
 mod item_return;
 mod key_changes;
 mod list;
@@ -64,6 +65,7 @@ pub use handlers::blocking::{BlockingCondition, BlockingMode};
 pub use handlers::dump::check_value_sizes;
 pub use handlers::streams::reads::read_last_stream_id;
 pub use handlers::versions::VERSION_OFFSET_KEY;
+pub use hash_repair::{FIELD_DEADLINES_START, HashAudit, HashRepair};
 pub use item_return::{ItemReturn, PopSource};
 pub use key_changes::KeyChanges;
 pub use mutation::{
@@ -81,7 +83,10 @@ pub use spec::CommandSpec;
 pub use stream::changes::{GroupChange, GroupEffect, StreamChanges};
 pub use stream::export::visit_stream_commands;
 pub use table::{COMMAND_COUNT, find_command, get_commands};
-pub use view::{ElementScan, ElementVisitor, Header, Key, Keyspace, MemoryObserver, Miss, ObjectType, View};
+pub use view::{
+    ElementScan, ElementVisitor, Header, Key, Keyspace, MAX_ELEMENT_NAME_BYTES, MemoryObserver, Miss,
+    ObjectType, View,
+};
 pub use watch_records::{
     LOST_WATCH_ERROR, SessionAction, SessionAnnotation, WATCH_CHUNK_KEY_COUNT, WatchRecord, WatchRecordId,
     WatchRecordWrite, encode_version_reads, has_changed_key, read_watch_records, write_watch_records,

@@ -10,7 +10,7 @@ use rushkv_types::Version;
 
 use crate::context::MAX_MUTATION_BYTES;
 use crate::publications::Publication;
-use crate::view::{Header, Key, Keyspace, ObjectType};
+use crate::view::{Header, Key, Keyspace, MAX_ELEMENT_NAME_BYTES, ObjectType};
 
 /// The version of the encoding of mutations and headers, and of the layout of elements.
 pub const MUTATION_FORMAT_VERSION: u8 = 1;
@@ -171,6 +171,10 @@ impl MutationBuffer {
                 self.last_name = None;
             }
         }
+        if let Change::PutElement { element, .. } | Change::DeleteElement { element } = change {
+            // This fails only the request. The commit of such a name would end every replica.
+            assert!(element.len() <= MAX_ELEMENT_NAME_BYTES, "an element name has {} bytes", element.len());
+        }
         self.write_tag_and_key(tag, key);
         match change {
             Change::PutHeader(header) => header.encode_into(&mut self.bytes),
@@ -187,7 +191,7 @@ impl MutationBuffer {
     /// Appends the deletion of the elements of `key`, if its current `header` has any.
     #[inline]
     pub fn push_element_deletion(&mut self, key: Key<'_>, header: &Header<'_>) {
-        if header.member_count > 0 {
+        if header.object_type != ObjectType::String {
             self.push_change(key, Change::ClearElements { element_count: header.get_element_count() });
         }
     }

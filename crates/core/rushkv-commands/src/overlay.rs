@@ -10,7 +10,7 @@ use std::sync::atomic::AtomicBool;
 use rushkv_types::Version;
 
 use crate::mutation::{Change, MutationBuffer, MutationMark};
-use crate::view::{ElementScan, ElementVisitor, Header, Key, MemoryObserver, Miss, View};
+use crate::view::{ElementScan, ElementVisitor, Header, Key, MemoryObserver, Miss, ObjectType, View};
 
 /// The cost of a lookup that the overlay answers, relative to that of one element of a scan.
 const WORK_UNITS_PER_LOOKUP: u64 = 4;
@@ -77,8 +77,10 @@ impl<'a> Overlay<'a> {
                 Entry::Occupied(entry) => entry.into_mut(),
                 Entry::Vacant(entry) => {
                     // The command has read this header, so it misses only if the view limits the work.
-                    let is_collection =
-                        matches!(self.base.get_header(key)?, Some(Header { member_count: 1.., .. }));
+                    let is_collection = self
+                        .base
+                        .get_header(key)?
+                        .is_some_and(|header| header.object_type != ObjectType::String);
                     entry.insert(ChangedObject { hides_base: !is_collection, ..ChangedObject::default() })
                 }
             };

@@ -7,8 +7,11 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
-use rushkv_resp::limits::LimitError;
+use rushkv_resp::limits::{LimitError, MAX_KEY_BYTES};
 use rushkv_types::{Version, WallTime};
+
+/// The limit of the name of an element. The longest ones have the names of a group and of a consumer.
+pub const MAX_ELEMENT_NAME_BYTES: usize = 2 * MAX_KEY_BYTES + 64;
 
 /// Separates the keys of users from the records of exactly-once requests.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -135,6 +138,12 @@ pub struct ElementScan<'a> {
 }
 
 impl ElementScan<'_> {
+    /// Returns a bound that is at most one byte above [`MAX_ELEMENT_NAME_BYTES`], and compares with every element like `bound`.
+    #[inline]
+    pub fn truncate_bound(bound: &[u8]) -> &[u8] {
+        &bound[..bound.len().min(MAX_ELEMENT_NAME_BYTES + 1)]
+    }
+
     /// Returns the number of elements of `key` that [`View::scan_elements`] visits.
     pub fn count_visits(self, view: &(impl View + ?Sized), key: Key<'_>) -> Result<u64, Miss> {
         let mut count = 0;

@@ -81,3 +81,20 @@ fn transaction_waits_for_a_watched_key_whose_deadline_is_doubtful() {
     partition.latest_wall_time = partition.now;
     assert_eq!(partition.run_lines(&["INCR n"], &[watch]), "*1 :1");
 }
+
+#[test]
+fn durations_that_count_from_a_timestamp_in_the_doubt_do_not_end_early() {
+    let mut partition = create_partition();
+    assert_eq!(partition.run_line("TIME"), "*2 $1 5 $1 0");
+    for line in
+        ["XADD s 1 f v", "XADD s 2 f v", "XGROUP CREATE s g 0", "XREADGROUP GROUP g first STREAMS s >"]
+    {
+        partition.run_line(line);
+    }
+    partition.run_line("XCLAIM s g second 0 2 JUSTID");
+    partition.now = 5_100;
+    partition.check_script(&[
+        ("XCLAIM s g third 101 1 2 JUSTID", "*0"),
+        ("XCLAIM s g third 100 1 2 JUSTID", "*2 $3 1-0 $3 2-0"),
+    ]);
+}
