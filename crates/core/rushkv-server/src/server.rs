@@ -212,7 +212,7 @@ impl Server {
             store,
             output_bytes: self.clients.output_bytes,
             connection_count: self.clients.get_connection_count(),
-            client_buffer_bytes: self.clients.memory.get_used_bytes(),
+            client_buffer_bytes: self.clients.memory.total.get_used_bytes(),
             parked_request_count: self.waiting.get_request_count() + self.held_reads.get_read_count(),
             primary_count: self.promoted_partitions.len(),
             replica_count: self.replicator.iter_partitions().count(),
@@ -521,7 +521,7 @@ impl Server {
     fn flush_clients(&mut self, host: &mut dyn Host) {
         self.clients.flush_connections(host, self.now, |id| self.waiting.wake_output_waiters(id, self.now));
         self.clients.admit_large_requests(host, self.now, self.waiting.has_queue(Wait::Memory));
-        if self.clients.has_spare_memory() {
+        if self.clients.memory.find_reply_limit(0).is_none() {
             self.waiting.wake_queue(Wait::Memory);
         }
     }
@@ -644,7 +644,7 @@ impl Node for Server {
             || self.clients.has_unflushed_output()
             || self.waiting.has_woken();
         let client_deadline =
-            self.get_sweep_deadline().min(self.clients.admission_deadline).min(departure_deadline);
+            self.get_sweep_deadline().min(self.clients.memory.stall_deadline).min(departure_deadline);
         let deadline = replication_deadline
             .min(read_deadline)
             .min(store_deadline)

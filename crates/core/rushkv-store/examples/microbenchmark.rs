@@ -88,6 +88,7 @@ impl Benchmark {
             ticket: None,
             sees_pending: false,
             allows_long_request: true,
+            write_reply_limit_bytes: None,
         };
         match self.store.execute_request(call, &request, &mut self.reply) {
             Outcome::Write(payload) => {

@@ -124,6 +124,8 @@ pub struct Call {
     pub sees_pending: bool,
     /// Whether the request may exclude others from its partition, as a job or as a write of many mutations.
     pub allows_long_request: bool,
+    /// The size of the reply from which a write that runs without a job becomes [`Outcome::WriteRefused`].
+    pub write_reply_limit_bytes: Option<usize>,
 }
 
 /// The result of one attempt to run a request.
@@ -138,8 +140,8 @@ pub enum Outcome<'a> {
     /// Nothing happened and there is no reply. Run the request again after [`StoreEvent::Ready`], before the
     /// next [`crate::Store::finish_turn`]. A ticket that is not used again needs no cleanup.
     Waiting(Ticket),
-    /// Nothing happened and there is no reply, because the request must be logged and there is no version, or the
-    /// partition is inactive.
+    /// Nothing happened and there is no reply, because the request must be logged and there is no version, the
+    /// partition is inactive, or the reply has reached [`Call::write_reply_limit_bytes`].
     WriteRefused,
     /// Nothing happened and there is no reply, because the request needs [`Call::allows_long_request`].
     LongRequestRefused,

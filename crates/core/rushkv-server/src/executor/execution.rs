@@ -370,30 +370,24 @@ impl Server {
         let partition = header.partition;
         let blocking_mode = self.get_blocking_mode(header, body);
         let request = rushkv_commands::Request::new(body, header.envelope, header.protocol);
+        // A write cannot be repeated like a read, so its reply needs memory before it takes effect. That of a job is not known in advance.
+        let reply_limit = self.clients.memory.find_reply_limit(self.turn.reply_bytes);
+        let is_job_deferred = reply_limit.is_some() && request.is_write();
         let mut call = Call {
+            write_reply_limit_bytes: reply_limit,
             ticket: header.ticket,
             // The write that wakes a blocked request is still pending.
             sees_pending: sees_pending || blocking_mode != BlockingMode::Disabled,
-            allows_long_request: header.has_passed_long_queue,
+            allows_long_request: header.has_passed_long_queue && !is_job_deferred,
             ..self.create_call(partition)
         };
         let mut needs_version = request.is_write();
         let full_disk_error = self.describe_full_disk(original);
         let commit_dependency = loop {
             if needs_version {
-                // The last fragment ignores a full cache, like those of `append_fragments`.
-                let next_version = match header.ticket {
-                    Some(ticket) if self.store.has_fragmented_write(partition, ticket) => {
-                        self.replicator.get_next_version(partition)
-                    }
-                    _ if !self.replicator.admit_paced_write(partition, original.get_size_class()) => {
-                        return Some(Wait::LearnerPacing(partition, original.get_size_class()));
-                    }
-                    _ => self.get_next_version(partition),
-                };
-                call.next_version = next_version.filter(|_| !self.must_hold_write(header));
-                if call.next_version.is_none() {
-                    return Some(Wait::WriteCapacity(partition));
+                match self.admit_write(original) {
+                    Ok(version) => call.next_version = Some(version),
+                    Err(wait) => return Some(wait),
                 }
             }
             let scripts = get_script_access(
@@ -419,16 +413,22 @@ impl Server {
                 Outcome::Read => break None,
                 Outcome::WaitForCommit(version) => break Some(version),
                 Outcome::Waiting(ticket) => return Some(Wait::Load(ticket)),
+                Outcome::LongRequestRefused if header.has_passed_long_queue => return Some(Wait::Memory),
                 Outcome::LongRequestRefused => return Some(Wait::LongQueue(partition)),
                 Outcome::DoubtfulTime => return self.hold_doubtful_request(host, header),
                 Outcome::Write(payload) => {
                     let entry = self.replicator.append_entry(partition, payload);
                     self.now = host.read_clock();
                     self.counters.writes += 1;
+                    self.turn.reply_bytes += reply.len();
                     self.waiting.wake_blocked_requests(header.slot, body, payload, self.now);
                     self.await_own_entry(original, entry, reply);
                     self.defer_publications(partition);
                     return None;
+                }
+                Outcome::WriteRefused if needs_version && reply_limit.is_some() => {
+                    host.count_event("server_large_reply_deferred");
+                    return Some(Wait::Memory);
                 }
                 // The read met a key that has expired, and must log its deletion.
                 Outcome::WriteRefused => {
@@ -438,6 +438,23 @@ impl Server {
             }
         };
         self.finish_unlogged_request(host, original, commit_dependency.max(verdict.record_version), reply)
+    }
+
+    /// Returns the version at which `request` may be logged now, or the reason to wait.
+    #[inline]
+    fn admit_write(&mut self, request @ Request { header, .. }: &Request<'_>) -> Result<Version, Wait> {
+        let partition = header.partition;
+        // The last fragment ignores a full cache, like those of `append_fragments`.
+        let next_version = match header.ticket {
+            Some(ticket) if self.store.has_fragmented_write(partition, ticket) => {
+                self.replicator.get_next_version(partition)
+            }
+            _ if !self.replicator.admit_paced_write(partition, request.get_size_class()) => {
+                return Err(Wait::LearnerPacing(partition, request.get_size_class()));
+            }
+            _ => self.get_next_version(partition),
+        };
+        next_version.filter(|_| !self.must_hold_write(header)).ok_or(Wait::WriteCapacity(partition))
     }
 
     /// Answers a `request` that has executed and logged nothing, or returns the reason to wait.
@@ -468,9 +485,9 @@ impl Server {
         commit_dependency: Option<Version>,
         reply: &mut Vec<u8>,
     ) -> Option<Wait> {
-        let uncharged_bytes = self.turn.reply_bytes;
+        let reply_limit = self.clients.memory.find_reply_limit(self.turn.reply_bytes);
         self.turn.reply_bytes += reply.len();
-        if reply.len() >= LARGE_TRANSFER_BYTES && !self.clients.has_spare_memory_after(uncharged_bytes) {
+        if reply_limit.is_some_and(|limit_bytes| reply.len() >= limit_bytes) {
             host.count_event("server_large_reply_deferred");
             return Some(Wait::Memory);
         }
@@ -514,6 +531,7 @@ impl Server {
             ticket: None,
             sees_pending: false,
             allows_long_request: false,
+            write_reply_limit_bytes: None,
         }
     }
 

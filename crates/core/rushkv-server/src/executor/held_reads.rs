@@ -147,8 +147,10 @@ impl Server {
         };
         let bytes = &mut batch.buffers.bytes;
         let start_offset = bytes.len();
+        let limit_bytes =
+            self.clients.memory.find_reply_limit(self.turn.reply_bytes).unwrap_or(LARGE_TRANSFER_BYTES);
         match self.store.execute_with_loads(host, call, &request, bytes) {
-            Outcome::Read if bytes.len() - start_offset + original.frames.len() < LARGE_TRANSFER_BYTES => {}
+            Outcome::Read if bytes.len() - start_offset + original.frames.len() < limit_bytes => {}
             outcome => {
                 bytes.truncate(start_offset);
                 return if let Outcome::Waiting(ticket) = outcome {

@@ -4,23 +4,22 @@
 //! connection that reaches a limit stops executing, its input accumulates, and the driver then stops reading
 //! from it, so TCP flow control slows the client down.
 //!
-//! Large requests and large replies of reads are admitted only while less than half of the total memory is
-//! in use, so many concurrent large transfers queue up. Closing a connection is the last resort.
+//! [`super::memory`] admits large transfers to the total memory.
 
 use std::collections::{BTreeSet, VecDeque};
 
 use rushkv_resp::limits::MAX_UNAUTHENTICATED_BYTES;
-use rushkv_resp::limits::MAX_VALUE_BYTES;
-use rushkv_session::{ConnectionMemory, MEMORY_WAIT_TIMEOUT, PIPELINE_INPUT_BYTES, Pressure, Session};
+use rushkv_session::{PIPELINE_INPUT_BYTES, Pressure, Session};
 use rushkv_types::driver::{ConnectionId, Host};
 use rushkv_types::{Duration, Instant, LARGE_OUTPUT_BYTES};
 
 use crate::admission::scheduler::Scheduler;
 use crate::compat::late_writes::MIN_FREEZE_DURATION;
-use crate::frontend::connection::{Admission, Barrier, Connection, ConnectionLimits, Identity};
+use crate::frontend::connection::{Barrier, Connection, ConnectionLimits, Identity};
+use crate::frontend::memory::{Admission, Charge, ClientMemory};
 use crate::{HashMap, ServerSettings, create_hash_map};
 
-/// The size from which a request, or the reply of a read, needs spare memory.
+/// The size from which a request or a reply is large.
 pub(crate) const LARGE_TRANSFER_BYTES: usize = 256 << 10;
 /// The size of unexecuted input at which the driver stops reading from a connection. Below a quarter of the total memory, a stalled
 /// connection and one behind a blocking command have [`PIPELINE_INPUT_BYTES`], because the end of the input arrives only after all its bytes.
@@ -62,15 +61,10 @@ pub(crate) struct Clients {
     paused: BTreeSet<ConnectionId>,
     /// The connections with [`Connection::is_reset`], in the order of the times at which they are removed.
     reset_connections: VecDeque<(Instant, ConnectionId)>,
-    /// The connections in [`Admission::Waiting`], oldest first.
-    admission_queue: VecDeque<ConnectionId>,
-    /// When to close the largest connection, if large transfers are waiting for memory.
-    pub admission_deadline: Instant,
     max_output_bytes: usize,
     buffer_pool: Vec<Vec<u8>>,
     pub limits: ConnectionLimits,
-    /// The sum of `charged_bytes` over all connections.
-    pub memory: ConnectionMemory,
+    pub memory: ClientMemory,
     /// The number of bytes written since the server started.
     pub output_bytes: u64,
     /// The time that writes of at least [`LARGE_OUTPUT_BYTES`] have taken in this turn.
@@ -97,15 +91,13 @@ impl Clients {
             unauthenticated_bytes: 0,
             paused: BTreeSet::new(),
             reset_connections: VecDeque::new(),
-            admission_queue: VecDeque::new(),
-            admission_deadline: Instant::NEVER,
             max_output_bytes: settings.connection_output_bytes,
             buffer_pool: Vec::new(),
             limits: ConnectionLimits {
                 output_bytes: settings.connection_output_bytes,
                 waiting_requests: settings.max_waiting_requests,
             },
-            memory: ConnectionMemory::new(settings.client_buffer_bytes),
+            memory: ClientMemory::new(settings.client_buffer_bytes),
             output_bytes: 0,
             large_output_duration: Duration::ZERO,
             has_abandoned_requests: false,
@@ -178,11 +170,11 @@ impl Clients {
         connection.set_identity(identity);
         if identity == Identity::Unauthenticated {
             if self.unauthenticated.insert((*connection.unauthenticated_since.get_or_insert(now), id)) {
-                self.unauthenticated_bytes += connection.charged_bytes;
+                self.unauthenticated_bytes += connection.charge.total_bytes;
             }
         } else if let Some(time) = connection.unauthenticated_since.take() {
             self.unauthenticated.remove(&(time, id));
-            self.unauthenticated_bytes -= connection.charged_bytes;
+            self.unauthenticated_bytes -= connection.charge.total_bytes;
         }
     }
 
@@ -206,7 +198,7 @@ impl Clients {
     /// Forgets a connection. Replies to it are dropped from now on.
     fn remove_connection(&mut self, id: ConnectionId) {
         let Some(connection) = self.connections.remove(&id) else { return };
-        self.memory = self.memory.replace_charge(connection.charged_bytes, 0);
+        self.memory.replace_charge(connection.charge, Charge::default());
         self.has_abandoned_requests |= connection.parked_count > 0;
         if connection.link_bytes.is_some() || connection.session.subscriber.is_some() {
             self.closed_pubsub_connections
@@ -216,7 +208,7 @@ impl Clients {
         self.paused.remove(&id);
         if let Some(time) = connection.unauthenticated_since {
             self.unauthenticated.remove(&(time, id));
-            self.unauthenticated_bytes -= connection.charged_bytes;
+            self.unauthenticated_bytes -= connection.charge.total_bytes;
         }
     }
 
@@ -239,10 +231,10 @@ impl Clients {
     /// while a quarter is in use, from which on the limits of other connections fall.
     fn find_excess_unauthenticated(&self) -> Option<ConnectionId> {
         let (_, id) = self.get_oldest_unauthenticated()?;
-        let max_count = (self.memory.get_limit_bytes() / BYTES_PER_UNAUTHENTICATED_CONNECTION)
+        let max_count = (self.memory.total.get_limit_bytes() / BYTES_PER_UNAUTHENTICATED_CONNECTION)
             .max(MIN_UNAUTHENTICATED_LIMIT);
-        let has_excess_bytes = self.unauthenticated_bytes > self.memory.get_limit_bytes() / 16
-            && self.memory.get_pressure() > Pressure::Low;
+        let has_excess_bytes = self.unauthenticated_bytes > self.memory.total.get_limit_bytes() / 16
+            && self.memory.total.get_pressure() > Pressure::Low;
         (has_excess_bytes || self.unauthenticated.len() > max_count).then_some(id)
     }
 
@@ -319,12 +311,9 @@ impl Clients {
             host.count_event("server_unauthenticated_connection_evicted");
             self.close_connection(host, id);
         }
-        while self.memory.is_exceeded() {
-            self.close_largest_connection(host);
-        }
         // A connection that exceeds only the lowered limit has unsent replies, so it is flushed and
         // scheduled again when they drain. Raising the limit therefore needs no scan.
-        self.limits.output_bytes = match self.memory.get_spare_bytes(3, 4) == 0 {
+        self.limits.output_bytes = match self.memory.total.get_spare_bytes(3, 4) == 0 {
             true => self.max_output_bytes.min(LOW_MEMORY_OUTPUT_BYTES),
             false => self.max_output_bytes,
         };
@@ -345,53 +334,16 @@ impl Clients {
     /// The same, with `uncharged_bytes` of replies that no flush has counted yet.
     #[inline]
     pub(crate) fn has_spare_memory_after(&self, uncharged_bytes: usize) -> bool {
-        self.memory.replace_charge(0, uncharged_bytes).get_pressure() < Pressure::High
-    }
-
-    /// Resumes the connections that wait with a large request, while there is spare memory. If transfers
-    /// have waited for [`MEMORY_WAIT_TIMEOUT`] without any, closes the connection that holds the most.
-    pub(crate) fn admit_large_requests(
-        &mut self,
-        host: &mut dyn Host,
-        now: Instant,
-        has_waiting_replies: bool,
-    ) {
-        if self.has_spare_memory() || (self.admission_queue.is_empty() && !has_waiting_replies) {
-            self.admission_deadline = Instant::NEVER;
-        } else if now >= self.admission_deadline {
-            self.close_largest_connection(host);
-        }
-        while self.has_spare_memory()
-            && let Some(id) = self.admission_queue.pop_front()
-        {
-            if let Some(connection) = self.connections.get_mut(&id)
-                && connection.admission == Admission::Waiting
-            {
-                connection.admission = Admission::Granted;
-                // Growing by doubling would copy a large value, and fault in its pages, twice.
-                connection.input.reserve(MAX_VALUE_BYTES);
-                self.apply_input_limits(host, id, now);
-            }
-        }
-        if !self.has_spare_memory() && (has_waiting_replies || !self.admission_queue.is_empty()) {
-            self.admission_deadline = self.admission_deadline.min(now + MEMORY_WAIT_TIMEOUT);
-        }
+        self.memory.total.replace_charge(0, uncharged_bytes).get_pressure() < Pressure::High
     }
 
     /// Pauses or resumes the open connection `id` according to its input, and updates its charge.
-    fn apply_input_limits(&mut self, host: &mut dyn Host, id: ConnectionId, now: Instant) {
+    pub(super) fn apply_input_limits(&mut self, host: &mut dyn Host, id: ConnectionId, now: Instant) {
         let (has_spare_memory, can_read_ahead) =
-            (self.has_spare_memory(), self.memory.get_pressure() == Pressure::Low);
+            (self.has_spare_memory(), self.memory.total.get_pressure() == Pressure::Low);
         let connection = self.connections.get_mut(&id).expect("the connection is open");
         let input_bytes = connection.input.len() - connection.input_offset;
-        connection.admission = match connection.admission {
-            _ if input_bytes < LARGE_TRANSFER_BYTES => Admission::Unneeded,
-            Admission::Unneeded if !connection.has_backlog => {
-                self.admission_queue.push_back(id);
-                Admission::Waiting
-            }
-            admission => admission,
-        };
+        self.memory.update_admission(id, connection, now);
         let is_behind_blocking_command = connection.barrier == Barrier::BlockingCommand;
         let max_backlog_bytes = if connection.is_write_blocked && has_spare_memory
             || (connection.is_stalled || is_behind_blocking_command) && can_read_ahead
@@ -404,9 +356,14 @@ impl Clients {
         };
         let is_read_delayed =
             !connection.is_native && self.scheduler.delays_read(id, &mut connection.schedule, now);
+        let needs_memory = match connection.admission {
+            Admission::Unneeded => self.memory.is_input_paused,
+            Admission::Waiting(_) => true,
+            Admission::Granted(_) => false,
+        };
         let should_pause = !connection.is_reset
             && (is_read_delayed
-                || connection.admission == Admission::Waiting
+                || needs_memory
                 || (connection.has_backlog && input_bytes >= max_backlog_bytes));
         connection.is_input_end_hidden = should_pause && is_behind_blocking_command;
         if should_pause && !connection.is_stalled && !connection.is_native {
@@ -426,12 +383,13 @@ impl Clients {
 
     fn update_charge(&mut self, id: ConnectionId) {
         let connection = self.connections.get_mut(&id).expect("the connection is open");
-        let memory_bytes = connection.get_memory_bytes();
-        self.memory = self.memory.replace_charge(connection.charged_bytes, memory_bytes);
+        let charge = connection.compute_charge();
+        self.memory.replace_charge(connection.charge, charge);
         if connection.unauthenticated_since.is_some() {
-            self.unauthenticated_bytes = self.unauthenticated_bytes - connection.charged_bytes + memory_bytes;
+            self.unauthenticated_bytes =
+                self.unauthenticated_bytes - connection.charge.total_bytes + charge.total_bytes;
         }
-        connection.charged_bytes = memory_bytes;
+        connection.charge = charge;
     }
 
     /// Returns whether the connection's output waiters should run again.
@@ -462,13 +420,14 @@ impl Clients {
             written_bytes += accepted_bytes;
         }
         self.output_bytes += written_bytes as u64;
+        connection.progress.record_transfer(written_bytes, now);
         self.scheduler.accounts.get_account(connection.identity).record_output(written_bytes, now);
         let unsent_bytes = connection.output.get_sendable_bytes();
         let is_drained = unsent_bytes == 0 && connection.output.get_reservation_count() == 0;
         connection.reply_times.record_flush(!is_drained || connection.has_backlog, now);
         let is_over_limit = connection.identity == Identity::Unauthenticated
             && unsent_bytes > 0
-            && connection.get_memory_bytes() > 4 * MAX_UNAUTHENTICATED_BYTES;
+            && connection.compute_charge().total_bytes > 4 * MAX_UNAUTHENTICATED_BYTES;
         let is_finished =
             connection.barrier == Barrier::Closing || (connection.has_input_ended && !connection.has_backlog);
         if is_over_limit || (is_drained && is_finished) {
@@ -488,20 +447,6 @@ impl Clients {
         let should_wake = has_room && std::mem::take(&mut connection.has_output_waiters);
         self.apply_input_limits(host, id, now);
         should_wake
-    }
-
-    #[cold]
-    fn close_largest_connection(&mut self, host: &mut dyn Host) {
-        let largest = self.iter_connections().max_by_key(|(id, connection)| (connection.charged_bytes, *id));
-        let (id, connection) = largest.expect("memory is charged to a connection");
-        tracing::warn!(
-            client = connection.description.address,
-            connection_bytes = connection.charged_bytes,
-            limit_bytes = self.memory.get_limit_bytes(),
-            "client buffers are exhausted; closing the largest connection"
-        );
-        host.count_event("server_connection_evicted");
-        self.close_connection(host, id);
     }
 }
 

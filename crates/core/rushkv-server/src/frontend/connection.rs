@@ -14,6 +14,7 @@ use crate::executor::tasks::Task;
 use crate::forwarding::pipelines::Pipelines;
 use crate::forwarding::tunnel::Tunnel;
 use crate::frontend::clients::LARGE_TRANSFER_BYTES;
+use crate::frontend::memory::{Admission, Charge, Progress};
 use crate::frontend::reply_queue::{ReplyIndex, ReplyQueue};
 use crate::frontend::transaction::WatchState;
 
@@ -56,18 +57,6 @@ pub(crate) enum Barrier {
     FirstMap,
     /// The connection closes when its replies have been sent.
     Closing,
-}
-
-/// Whether a connection may receive the rest of a large request.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub(crate) enum Admission {
-    /// No large request is arriving.
-    #[default]
-    Unneeded,
-    /// The connection is paused until there is spare memory.
-    Waiting,
-    /// The connection is charged for a value of the maximum size, and receives to the end of the request.
-    Granted,
 }
 
 /// What CLIENT LIST shows besides the session.
@@ -140,7 +129,8 @@ pub(crate) struct Connection {
     /// Whether the connection is in the list of connections to flush.
     pub is_dirty: bool,
     /// The connection's share of the total memory, as of its last flush.
-    pub charged_bytes: usize,
+    pub charge: Charge,
+    pub progress: Progress,
     /// Held while the pub/sub hub has replies for the connection.
     pub hub_reservation: Option<ReplyIndex>,
     /// The memory of the registered topics, if the connection is the link of a hub.
@@ -210,16 +200,10 @@ impl Connection {
             - self.stalled_reply_bytes
     }
 
-    /// Returns the memory that the connection holds or has been granted.
-    pub(crate) fn get_memory_bytes(&self) -> usize {
-        // Capacity that has never been written is not resident, so the input counts by its length.
-        self.input.len().max(if self.admission == Admission::Granted { MAX_VALUE_BYTES } else { 0 })
-            + self.output.get_memory_bytes()
-            + self.parked_bytes
-            + self.link_bytes.unwrap_or(0)
+    /// Returns the memory that the connection holds beside its requests and replies.
+    pub(crate) fn get_state_bytes(&self) -> usize {
+        self.link_bytes.unwrap_or(0)
             + self.pipelines.get_memory_bytes()
-            + self.uncommitted_reply_bytes
-            + self.held_reply_bytes
             + self.session.get_memory_bytes()
             + self
                 .session

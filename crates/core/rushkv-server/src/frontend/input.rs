@@ -18,6 +18,7 @@ use crate::executor::execution::Submission;
 use crate::executor::request::{Destination, Operation, Origin, visit_commands};
 use crate::frontend::connection::{Barrier, Connection, Identity};
 use crate::frontend::local::{CommandResult, needs_earlier_replies, needs_map};
+use crate::frontend::memory::Admission;
 use crate::server::Phase;
 
 /// A parked request keeps an input buffer of this size instead of a copy. A smaller one would be mostly spare capacity.
@@ -55,6 +56,7 @@ impl Server {
             (self.arrival_clock.record_input(self.now), self.arrival_clock.adjust_time(self.now));
         let (is_first_in_line, is_draining) = (!self.clients.has_scheduled(), self.is_draining());
         let Some(connection) = self.clients.modify_connection(id) else { return };
+        connection.progress.record_transfer(bytes.len(), self.now);
         let previous_read_at = std::mem::replace(&mut connection.description.last_read_at, self.now);
         connection.description.last_input_at = self.monitor.estimate_arrival(previous_read_at, self.now);
         if connection.barrier == Barrier::Closing {
@@ -123,6 +125,10 @@ impl Server {
         if consumed_bytes > 0 || !connection.has_backlog {
             connection.is_stalled = false;
             connection.input_ages.stalled_since = connection.has_backlog.then_some(now);
+        }
+        // A grant covers one request or transaction.
+        if consumed_bytes > 0 && !connection.session.is_queuing() {
+            connection.admission = Admission::Unneeded;
         }
         connection.input_offset += consumed_bytes;
         // Copying the rest only after half is consumed keeps the work linear, and frees a large buffer.

@@ -229,7 +229,7 @@ impl Store {
             if self.mutations.is_empty() {
                 return classify_read(outcome.is_time_doubtful, dependency);
             }
-            let outcome = self.attempt_write(call);
+            let outcome = self.attempt_write(call, reply.len() - reply_length);
             if !matches!(outcome, Outcome::Write(_)) {
                 reply.truncate(reply_length);
             }
@@ -274,8 +274,9 @@ impl Store {
 
     /// Stages the mutations of the request that has just run, if `call` permits that.
     #[inline]
-    fn attempt_write(&mut self, call: Call) -> Outcome<'_> {
-        let Some(version) = call.next_version else { return Outcome::WriteRefused };
+    fn attempt_write(&mut self, call: Call, reply_bytes: usize) -> Outcome<'_> {
+        let has_memory = call.write_reply_limit_bytes.is_none_or(|limit_bytes| reply_bytes < limit_bytes);
+        let Some(version) = call.next_version.filter(|_| has_memory) else { return Outcome::WriteRefused };
         let is_large = is_large_write(&self.mutations, self.settings.max_inline_work);
         if is_large && !call.allows_long_request {
             // The buffer may exceed `MAX_BUFFER_BYTES`.

@@ -89,6 +89,7 @@ impl Harness {
             ticket,
             sees_pending: false,
             allows_long_request: true,
+            write_reply_limit_bytes: None,
         }
     }
 

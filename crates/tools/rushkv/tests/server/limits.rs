@@ -127,7 +127,7 @@ fn stalled_large_requests_are_closed_when_another_one_waits() {
     let value = "x".repeat(300_000);
     let mut stalled_clients: Vec<_> = (0..8).map(|_| PlainClient::connect(&primary)).collect();
     for stalled_client in &mut stalled_clients {
-        write!(stalled_client.stream, "*2\r\n$4\r\nECHO\r\n$8000000\r\n{value}").unwrap();
+        write!(stalled_client.stream, "*2\r\n$4\r\nECHO\r\n$8388608\r\n{value}").unwrap();
     }
     wait_until(TIMEOUT, || {
         ensure!(
@@ -139,6 +139,60 @@ fn stalled_large_requests_are_closed_when_another_one_waits() {
     .unwrap();
     assert_eq!(execute_binary_command(&mut client, &[b"SET", b"k", &[b'x'; 1 << 20]]), "OK");
     assert!(fetch_info_field(&mut client, "client_buffer_bytes") < 64 << 20);
+}
+
+#[test]
+fn concurrent_pops_with_large_replies_lose_no_item() {
+    const CLIENT_COUNT: usize = 250;
+    let cluster = start_cluster_without_failover();
+    let (primary, item) = (&find_primary(&cluster), &vec![b'x'; 1_000_000]);
+    let mut producer = PlainClient::connect(primary);
+    let mut pushed_count = 0;
+    while pushed_count < CLIENT_COUNT {
+        execute_binary_command(&mut producer, &[b"RPUSH", b"queue", item]);
+        pushed_count = producer.execute_command("LLEN queue").parse().unwrap_or(pushed_count);
+    }
+    // Together the replies have twice the 128 MiB that client buffers may hold.
+    let mut clients: Vec<_> = (0..CLIENT_COUNT).map(|_| PlainClient::connect(primary)).collect();
+    clients.iter_mut().for_each(|client| client.stream.write_all(b"LPOP queue\r\n").unwrap());
+    assert_all_replies(clients, |client| client.read_reply());
+}
+
+/// Runs `exchange` on all `clients` at once. Each must get a reply, which may state a timeout on a busy machine.
+fn assert_all_replies(
+    clients: Vec<PlainClient>,
+    exchange: impl Fn(&mut PlainClient) -> Option<String> + Sync,
+) {
+    let exchange = &exchange;
+    let closed_count = std::thread::scope(|scope| {
+        let threads: Vec<_> = clients
+            .into_iter()
+            .map(|mut client| scope.spawn(move || exchange(&mut client).is_none()))
+            .collect();
+        threads.into_iter().map(|thread| usize::from(thread.join().unwrap())).sum::<usize>()
+    });
+    assert_eq!(closed_count, 0, "the server has closed connections");
+}
+
+#[test]
+fn uploads_that_advance_are_slowed_and_not_closed() {
+    let cluster = start_cluster_without_failover();
+    let primary = &find_primary(&cluster);
+    // The declared sizes exceed the client buffers in the first case, and the received bytes in the second.
+    for (client_count, value_bytes, slow_chunk_count) in [(20, 8 << 20, 30), (700, 240_000, 10)] {
+        let mut request = Vec::new();
+        encode_request(&mut request, &[&b"EXISTS"[..], b"k", &vec![b'x'; value_bytes]]);
+        let clients = (0..client_count).map(|_| PlainClient::connect(primary)).collect();
+        assert_all_replies(clients, |client| {
+            let (slow_part, rest) = request.split_at(slow_chunk_count * 23_000);
+            for chunk in slow_part.chunks(23_000) {
+                client.stream.write_all(chunk).ok()?;
+                std::thread::sleep(Duration::from_millis(100));
+            }
+            client.stream.write_all(rest).ok()?;
+            client.read_reply()
+        });
+    }
 }
 
 #[test]

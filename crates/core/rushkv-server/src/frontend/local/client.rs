@@ -107,7 +107,7 @@ pub(super) fn format_clients(server: &Server, is_selected: impl Fn(ConnectionId)
             (server.now - description.last_input_at).as_secs(),
             connection.input.len(),
             connection.get_reply_bytes(),
-            connection.get_memory_bytes(),
+            connection.compute_charge().total_bytes,
             u8::from(connection.is_native),
             connection.parked_count,
         );
