@@ -50,7 +50,7 @@ class StoredDataTest(unittest.TestCase):
         for start_count in range(1, self.max_start_count + 1):
             with FixtureCluster(self.directory) as cluster:
                 cluster.wait_until_healthy()
-                self.assertEqual(cluster.fetch_status()["feature_version"], int(start_count == 3))
+                self.assertEqual(cluster.fetch_status()["feature_version"], 2 if start_count == 3 else 0)
                 if start_count == 2:
                     cluster.finalize_upgrade()
                 cluster.run_admin("verify")

@@ -24,8 +24,10 @@ impl FeatureVersion {
     pub const V0: Self = Self(0);
     /// The formats of release 0.4.0.
     pub const V1: Self = Self(1);
+    /// The formats of release 0.5.0.
+    pub const V2: Self = Self(2);
     /// The highest version that this build supports, and that of a new cluster.
-    pub const LATEST: Self = Self::V1;
+    pub const LATEST: Self = Self::V2;
 
     /// Fails unless a node whose highest version is `self` supports the `required` version of `subject`.
     pub fn check_support(self, required: Self, subject: &str) -> Result<(), String> {

@@ -66,7 +66,7 @@ impl Cluster {
             lineages: vec![DiskLineage::default(); machine_count],
             map: ClusterMap::default(),
             releases: vec![FeatureVersion::LATEST; machine_count],
-            initial_version: if plan.has_upgrade { FeatureVersion::V0 } else { FeatureVersion::LATEST },
+            initial_version: if plan.has_upgrade { plan.upgrade_source } else { FeatureVersion::LATEST },
             topology: plan.topology.clone(),
             tuning: plan.tuning.clone(),
             client_read_bytes: plan.hardware.get_calibration().client_read_bytes,

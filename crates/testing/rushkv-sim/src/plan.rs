@@ -40,9 +40,12 @@ pub struct Plan {
     /// A missed deadline ends the run, but is no violation. The history up to that point is still checked.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub checks_only_safety: bool,
-    /// Creates the cluster at feature version 0, and requires a finalization to succeed once it is healthy again.
+    /// Creates the cluster at `upgrade_source`, and requires a finalization to succeed once it is healthy again.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub has_upgrade: bool,
+    /// The feature version at which a plan with `has_upgrade` starts.
+    #[serde(default, skip_serializing_if = "is_version_zero")]
+    pub upgrade_source: FeatureVersion,
     /// Adds publishers and subscribers.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub has_pubsub: bool,
@@ -554,4 +557,8 @@ impl Plan {
         };
         format!("{{\n{}\n}}\n", fields.iter().map(format_field).collect::<Vec<_>>().join(",\n"))
     }
+}
+
+fn is_version_zero(version: &FeatureVersion) -> bool {
+    *version == FeatureVersion::V0
 }

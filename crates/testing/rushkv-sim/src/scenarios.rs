@@ -239,6 +239,7 @@ impl Scenario {
             has_faults_during_init: false,
             checks_only_safety: false,
             has_upgrade: false,
+            upgrade_source: Default::default(),
             has_pubsub: false,
             retained_log_bytes: None,
             archive: None,

@@ -102,7 +102,7 @@ impl Simulation {
             is_data_loss_permitted: false,
             held_writes: Vec::new(),
             oracles: Oracles::new(plan, machine_count),
-            version_oracle: plan.has_upgrade.then(|| VersionOracle::new(&mut world)),
+            version_oracle: plan.has_upgrade.then(|| VersionOracle::new(&mut world, plan.upgrade_source)),
             // Recorded lines need the order of one thread.
             turn_pool: TurnPool::new(
                 plan.topology.server_count,

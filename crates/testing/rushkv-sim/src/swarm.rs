@@ -98,6 +98,7 @@ pub fn draw_plan(seed: u64) -> Plan {
         checks_only_safety: false,
         has_faults_during_init: seed.is_multiple_of(8),
         has_upgrade: false,
+        upgrade_source: Default::default(),
         has_pubsub: false,
         retained_log_bytes: None,
         archive: None,

@@ -1,4 +1,4 @@
-//! The runs that start at feature version 0: their oracle, and the end of their finalization.
+//! The runs that start at an earlier feature version: their oracle, and the end of their finalization.
 
 use std::cell::RefCell;
 use std::collections::BTreeSet;
@@ -21,6 +21,8 @@ const FINALIZATION_RETRY_INTERVAL: Time = 100 * MILLISECOND;
 
 /// Checks that no newer format is sent or stored before its time, and that a rollback is impossible from then on.
 pub(crate) struct VersionOracle {
+    /// The version at which the cluster is created.
+    source: FeatureVersion,
     /// The first newer message that any node has sent.
     newer_message: Rc<RefCell<Option<String>>>,
     next_disk_check_at: Time,
@@ -31,7 +33,7 @@ pub(crate) struct VersionOracle {
 
 impl VersionOracle {
     /// Creates the oracle, and makes it observe the frames of `world`.
-    pub fn new(world: &mut World) -> Self {
+    pub fn new(world: &mut World, source: FeatureVersion) -> Self {
         let newer_message = Rc::new(RefCell::new(None));
         let finding = Rc::clone(&newer_message);
         world.network.frame_filter = Some(Box::new(move |_, frame| {
@@ -40,13 +42,20 @@ impl VersionOracle {
                 *finding = find_newer_message(frame, is_newer_payload).or_else(|| find_newer_command(frame));
             }
         }));
-        Self { newer_message, next_disk_check_at: 0, checked_revision: 0, prepared_members: BTreeSet::new() }
+        Self {
+            source,
+            newer_message,
+            next_disk_check_at: 0,
+            checked_revision: 0,
+            prepared_members: BTreeSet::new(),
+        }
     }
 
     /// Checks the cluster after a turn. `cluster.map` already includes what that turn has applied.
     pub fn check_turn(&mut self, world: &World, cluster: &Cluster) -> Result<(), Violation> {
         let versions = cluster.map.get_versions();
-        let finding = match (versions.prepared, versions.active) {
+        // The map has no versions until the cluster exists.
+        let finding = match (versions.prepared.max(self.source), versions.active.max(self.source)) {
             (FeatureVersion::V0, _) => {
                 self.find_early_message().or_else(|| self.find_early_record(world, cluster))
             }

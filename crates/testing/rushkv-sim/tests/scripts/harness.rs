@@ -107,6 +107,7 @@ fn create_plan(seed: u64) -> Plan {
         tuning,
         load,
         has_upgrade: false,
+        upgrade_source: Default::default(),
         rollback: None,
         lost_partition: Some(PartitionId(0)),
         faults: Vec::new(),

@@ -9,7 +9,7 @@ use crate::harness::{CRASH, MANAGERS, POWER_LOSS, Script, run_adjusted_script, r
 use crate::manager_rebuild::{erase_managers, request_rebuild};
 
 const V0: FeatureVersion = FeatureVersion::V0;
-const V1: FeatureVersion = FeatureVersion::V1;
+const LATEST: FeatureVersion = FeatureVersion::LATEST;
 
 fn start_at_version_zero(plan: &mut Plan) {
     plan.has_upgrade = true;
@@ -43,8 +43,8 @@ fn finalization_is_refused_while_a_node_is_old_or_down() {
         let [_, _, server] = script.get_members();
         let address = get_client_address(script, server);
         install_release(script, server, V0);
-        assert_finalization_reply(script, &format!("do not support feature version 1: server {address}."));
-        script.inject_fault(&[server], FaultKind::InstallRelease(V1), 0);
+        assert_finalization_reply(script, &format!("do not support feature version 2: server {address}."));
+        script.inject_fault(&[server], FaultKind::InstallRelease(LATEST), 0);
         script.inject_fault(&[server], CRASH, 2_500);
         script.run_for(2_000);
         assert_finalization_reply(script, &format!("release is unknown: server {address}."));
@@ -52,11 +52,11 @@ fn finalization_is_refused_while_a_node_is_old_or_down() {
             |&machine: &Endpoint| !script.simulation.cluster.get_manager(machine).unwrap().is_leader();
         let follower = MANAGERS.into_iter().find(is_follower).unwrap();
         install_release(script, follower, V0);
-        assert_finalization_reply(script, "do not support feature version 1: manager ");
+        assert_finalization_reply(script, "do not support feature version 2: manager ");
         assert_versions(script, V0, V0);
-        install_release(script, follower, V1);
+        install_release(script, follower, LATEST);
         script.simulation.finish_upgrade().unwrap();
-        assert_versions(script, V1, V1);
+        assert_versions(script, LATEST, LATEST);
     });
 }
 
@@ -67,16 +67,16 @@ fn activation_waits_for_a_server_that_is_rolled_back_during_the_finalization() {
         script.run_for(1_000);
         script.inject_fault(&[server], FaultKind::InstallRelease(V0), 0);
         script.inject_fault(&[server], CRASH, 3_000);
-        assert_finalization_reply(script, "preparing feature version 1");
+        assert_finalization_reply(script, "preparing feature version 2");
         script.run_for(2_000);
         assert_finalization_reply(
             script,
             &format!("waits for server {}\"", get_client_address(script, server)),
         );
-        assert_versions(script, V1, V0);
+        assert_versions(script, LATEST, V0);
         // The supervisor upgrades the server after its exit, and no further request is needed.
         script.wait_for_probe("sim_old_release_refused");
-        script.wait_until(|script| script.simulation.cluster.map.get_feature_version() == V1);
+        script.wait_until(|script| script.simulation.cluster.map.get_feature_version() == LATEST);
     });
 }
 
@@ -90,18 +90,18 @@ fn old_manager_with_an_empty_disk_does_not_join() {
             panic!()
         };
         let is_upgrade_advice =
-            |warning: &String| warning.ends_with("does not support feature version 1; upgrade it");
+            |warning: &String| warning.ends_with("does not support feature version 2; upgrade it");
         assert!(status.warnings.iter().any(is_upgrade_advice), "{:?}", status.warnings);
         assert_eq!(script.simulation.cluster.get_manager(MANAGERS[0]).unwrap().get_map().revision, 0);
-        install_release(script, MANAGERS[0], V1);
+        install_release(script, MANAGERS[0], LATEST);
     });
 }
 
 #[test]
 fn rebuild_of_the_managers_keeps_the_version() {
-    for version in [V0, V1] {
+    for version in [V0, LATEST] {
         run_adjusted_script(start_at_version_zero, |script| {
-            if version == V1 {
+            if version == LATEST {
                 script.simulation.finish_upgrade().unwrap();
                 script.run_for(200);
             }
@@ -142,7 +142,7 @@ fn forced_recovery_succeeds_after_a_finalization_without_the_absent_members() {
         Script::start_cluster(1, |plan| (plan.has_upgrade, plan.topology.server_count) = (true, 3));
     script.execute_command("SET {s}:k 1");
     script.accept_data_loss();
-    assert_versions(&script, V1, V1);
+    assert_versions(&script, LATEST, LATEST);
 }
 
 #[test]
@@ -164,9 +164,9 @@ fn servers_ignore_a_rebuild_by_old_managers() {
         erase_managers(script);
         request_rebuild(script, primary, RebuildOptions::default()).unwrap_err();
         assert_eq!(script.count_probe("manager_group_rebuilt"), 0);
-        script.inject_fault(&MANAGERS, FaultKind::InstallRelease(V1), 0);
+        script.inject_fault(&MANAGERS, FaultKind::InstallRelease(LATEST), 0);
         erase_managers(script);
         request_rebuild(script, primary, RebuildOptions::default()).unwrap();
-        assert_versions(script, V1, V1);
+        assert_versions(script, LATEST, LATEST);
     });
 }
