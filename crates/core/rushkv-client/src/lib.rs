@@ -25,4 +25,4 @@ pub use sans_io::{
     CallReply, CallResult, ClientCore, ClientCounters, Flow, MIN_REPLY_TIMEOUT, Request, ServerIndex,
     Transport, WriteId,
 };
-pub use settings::{ClientSettings, Credentials};
+pub use settings::{ClientSettings, Credentials, ReferralPolicy};

@@ -28,6 +28,17 @@ impl fmt::Debug for Credentials {
     }
 }
 
+/// What a client does with a call to a partition that a standby cluster has taken over, or has not yet handed over.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ReferralPolicy {
+    /// Sends it to the cluster that the referral names, as an application needs.
+    Follow,
+    /// Repeats it in the same cluster until it times out, as a server does for its own requests.
+    Retry,
+    /// Fails it at once, as a tool does, which changes only the cluster that its operator has named.
+    Fail,
+}
+
 /// The parameters of one client.
 #[derive(Clone, Debug)]
 pub struct ClientSettings {
@@ -35,6 +46,8 @@ pub struct ClientSettings {
     pub addresses: Vec<Address>,
     /// The cluster that every server must belong to. Clones of the settings share it.
     pub cluster: ClusterPin,
+    /// Whether calls may leave that cluster after a switchover.
+    pub referral_policy: ReferralPolicy,
     /// Sent on every new connection.
     pub credentials: Option<Credentials>,
     /// The time for which a call is retried. The default exceeds the 10 s that a reconfiguration may take.
@@ -84,6 +97,7 @@ impl ClientSettings {
         Self {
             addresses,
             cluster: ClusterPin::default(),
+            referral_policy: ReferralPolicy::Follow,
             credentials: None,
             call_timeout: Duration::from_secs(15),
             reply_timeout: None,

@@ -7,10 +7,10 @@ use rushkv_backup::{
     ArchiveOptions, ArchiveStatus, OpenEngine, RestoreOptions, RestoreSummary, TransferLimits,
 };
 use rushkv_cli_support::admin_client::AdminClient;
-use rushkv_cli_support::duration::parse_duration_ms;
+use rushkv_cli_support::duration::{format_duration_ms, parse_duration_ms};
 use rushkv_cli_support::output::write_output;
 use rushkv_cli_support::size::format_bytes;
-use rushkv_manager::admin::AdminRequest;
+use rushkv_manager::admin::{AdminRequest, ClusterStatus};
 use rushkv_types::WallTime;
 use rushkv_types::retention::ArchivePolicy;
 use tokio::task::JoinSet;
@@ -20,18 +20,19 @@ use crate::operations::print_reply;
 
 /// The number of partitions whose own ranges the status lists.
 const MAX_LISTED_PARTITIONS: usize = 10;
+const DEFAULT_POLICY: ArchivePolicy = ArchivePolicy { retention_ms: 7 * 86_400_000, interval_ms: 10_000 };
 
 /// The subcommands of `admin archive`.
 #[derive(clap::Subcommand)]
 pub enum ArchiveAction {
     /// Makes the servers upload their log and snapshots to the location of their option --archive.
     Enable {
-        /// How far back the archive can restore.
-        #[arg(long, value_name = "DURATION", default_value = "7d", value_parser = parse_duration_ms)]
-        retention: u64,
-        /// The time between two uploads of a partition's log.
-        #[arg(long, value_name = "DURATION", default_value = "10s", value_parser = parse_duration_ms)]
-        interval: u64,
+        /// How far back the archive can restore. The default is the current value, or 7d.
+        #[arg(long, value_name = "DURATION", value_parser = parse_duration_ms)]
+        retention: Option<u64>,
+        /// The time between two uploads of a partition's log. The default is the current value, or 10s.
+        #[arg(long, value_name = "DURATION", value_parser = parse_duration_ms)]
+        interval: Option<u64>,
     },
     /// Stops the uploads. The archive stays as it is.
     Disable,
@@ -59,43 +60,52 @@ pub async fn run_archive(
     open_engine: OpenEngine,
     is_json: bool,
 ) -> anyhow::Result<()> {
-    let policy = match action {
+    match action {
         ArchiveAction::Enable { retention, interval } => {
-            Some(ArchivePolicy { retention_ms: retention, interval_ms: interval })
+            let client = connect()?;
+            let status = client.fetch_status().await?;
+            check_server_options(&client, &status).await?;
+            let current = status.retention.archive.unwrap_or(DEFAULT_POLICY);
+            let policy = ArchivePolicy {
+                retention_ms: retention.unwrap_or(current.retention_ms),
+                interval_ms: interval.unwrap_or(current.interval_ms),
+            };
+            let reply = client.execute_request(&AdminRequest::SetArchive { policy: Some(policy) }).await?;
+            print_reply(&reply, is_json)?;
+            if is_json { Ok(()) } else { write_output(&format!("the archive {}", describe_policy(policy))) }
         }
-        ArchiveAction::Disable => None,
+        ArchiveAction::Disable => print_reply(
+            &connect()?.execute_request(&AdminRequest::SetArchive { policy: None }).await?,
+            is_json,
+        ),
         ArchiveAction::Status { archive, limits } => {
             let status = rushkv_backup::inspect_archive(&archive, &limits)?;
-            return write_output(&if is_json {
-                serde_json::to_string(&status)?
-            } else {
-                format_status(&status)?
-            });
+            write_output(&if is_json { serde_json::to_string(&status)? } else { format_status(&status)? })
         }
         ArchiveAction::Restore { time, options } => {
             let summary = rushkv_backup::restore_archive(&connect()?, &options, time, open_engine).await?;
-            return write_output(&if is_json {
-                serde_json::to_string(&summary)?
-            } else {
-                format_summary(&summary)
-            });
+            write_output(&if is_json { serde_json::to_string(&summary)? } else { format_summary(&summary) })
         }
-    };
-    let client = connect()?;
-    if policy.is_some() {
-        check_server_options(&client).await?;
     }
-    print_reply(&client.execute_request(&AdminRequest::SetArchive { policy }).await?, is_json)
+}
+
+/// Describes `policy` as a predicate.
+pub fn describe_policy(ArchivePolicy { retention_ms, interval_ms }: ArchivePolicy) -> String {
+    format!(
+        "retains {}, with an upload every {}",
+        format_duration_ms(retention_ms),
+        format_duration_ms(interval_ms)
+    )
 }
 
 /// Fails if a server that answers has no store for the archive.
-async fn check_server_options(client: &AdminClient) -> anyhow::Result<()> {
+async fn check_server_options(client: &AdminClient, status: &ClusterStatus) -> anyhow::Result<()> {
     let mut queries = JoinSet::new();
-    for server in client.fetch_status().await?.servers.into_iter().filter(|server| server.state == "up") {
-        let pool = client.get_pool().clone();
+    for server in status.servers.iter().filter(|server| server.state == "up") {
+        let (pool, address) = (client.get_pool().clone(), server.address.clone());
         queries.spawn(async move {
-            let reply = pool.execute_on_server(&server.address, &["INFO", "rushkv"]).await.ok()?;
-            str::from_utf8(reply.as_bytes()?).ok()?.contains("archive_stores:0").then_some(server.address)
+            let reply = pool.execute_on_server(&address, &["INFO", "rushkv"]).await.ok()?;
+            str::from_utf8(reply.as_bytes()?).ok()?.contains("archive_stores:0").then_some(address)
         });
     }
     let addresses: Vec<_> = queries.join_all().await.into_iter().flatten().collect();

@@ -24,12 +24,12 @@ pub enum ChangesAction {
     Status,
     /// Makes every replica retain its committed writes, or changes their bounds.
     Enable {
-        /// The age up to which writes are retained.
-        #[arg(long, value_name = "DURATION", default_value = "1h", value_parser = parse_duration_ms)]
-        retention: u64,
-        /// The most that each replica of a partition retains.
-        #[arg(long, value_name = "SIZE", default_value = "512MiB", value_parser = parse_size)]
-        max_size: u64,
+        /// The age up to which writes are retained. The default is the current value, or 1h.
+        #[arg(long, value_name = "DURATION", value_parser = parse_duration_ms)]
+        retention: Option<u64>,
+        /// The most that each replica of a partition retains. The default is the current value, or 512MiB.
+        #[arg(long, value_name = "SIZE", value_parser = parse_size)]
+        max_size: Option<u64>,
     },
     /// Ends all consumers, and deletes the retained writes.
     Disable,
@@ -40,7 +40,11 @@ pub async fn run_changes(client: &AdminClient, action: ChangesAction, is_json: b
     let request = match action {
         ChangesAction::Status => None,
         ChangesAction::Enable { retention, max_size } => {
-            Some(Some(LogRetention { duration_ms: retention, max_bytes: max_size }))
+            let current = client.fetch_status().await?.retention.log.unwrap_or_default();
+            Some(Some(LogRetention {
+                duration_ms: retention.unwrap_or(current.duration_ms),
+                max_bytes: max_size.unwrap_or(current.max_bytes),
+            }))
         }
         ChangesAction::Disable => Some(None),
     };

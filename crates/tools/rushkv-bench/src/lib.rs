@@ -24,7 +24,9 @@ use std::thread;
 use anyhow::{Context, ensure};
 use rushkv_chaos::{Recorder, RecorderSettings};
 use rushkv_check::workload::{Generator, KEY_PREFIX, Preloader, Workload};
-use rushkv_client::{ClientConfig, ClientCore, ClientOptions, ClientSettings, ReadOptions, draw_client_seed};
+use rushkv_client::{
+    ClientConfig, ClientCore, ClientOptions, ClientSettings, ReadOptions, ReferralPolicy, draw_client_seed,
+};
 use rushkv_types::{Duration, Instant, WallTime};
 
 use self::load_client::LoadClient;
@@ -175,6 +177,8 @@ pub fn run_bench(arguments: BenchArguments) -> anyhow::Result<()> {
     let default_thread_count =
         (rate.div_ceil(rate_per_thread) as usize).min(thread::available_parallelism()?.get());
     let mut config = arguments.client.load_config()?;
+    // The load stands for an application.
+    config.settings.referral_policy = ReferralPolicy::Follow;
     arguments.reads.apply_options(&mut config.settings);
     let run = Run {
         config,

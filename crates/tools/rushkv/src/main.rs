@@ -18,6 +18,7 @@ use clap::{CommandFactory, Parser, Subcommand};
 use rushkv_cli_support::{frontend, output, reload};
 use rushkv_engine::{EngineSettings, RocksEngine};
 use rushkv_types::storage::{Engine, StorageResult};
+use rustix::fs::Mode;
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -97,6 +98,8 @@ fn run_command(command: Command) -> anyhow::Result<()> {
 }
 
 fn main() -> ExitCode {
+    // Nearly every file that a subcommand or RocksDB creates holds data or credentials.
+    rustix::process::umask(Mode::RWXG | Mode::RWXO);
     rushkv_commands::install_panic_hook();
     let arguments =
         node::config_file::expand_config_file(&Arguments::command(), std::env::args_os().collect());

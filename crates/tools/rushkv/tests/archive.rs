@@ -6,6 +6,7 @@ use std::collections::BTreeMap;
 use std::fs;
 use std::io::{BufRead, BufReader};
 use std::net::{TcpListener, TcpStream};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::time::UNIX_EPOCH;
@@ -13,6 +14,7 @@ use std::time::UNIX_EPOCH;
 use anyhow::{Context, ensure};
 use common::secure_cluster::SecureCluster;
 use common::{ClusterSettings, Process, TIMEOUT, create_memory_directory, wait_until};
+use rushkv_types::retention::{ArchivePolicy, LogRetention, RetentionPolicy};
 use serde_json::Value;
 
 const USER_COUNT: usize = 12;
@@ -236,8 +238,44 @@ fn feed_and_archive_of_a_standby_have_each_write_of_a_copied_batch() {
         assert_eq!(updates.next().unwrap()["value"], expected);
     }
     wait_for_archive(&standby, &archive);
-    active.run_admin_line(&format!("archive restore {archive} --time {time} --apply")).unwrap();
+    let (later_state, restore) =
+        (read_users(&active), format!("archive restore {archive} --time {time} --apply"));
+    let message = standby.run_admin_line(&restore).unwrap_err().to_string();
+    assert!(message.contains("is served by cluster"), "{message}");
+    assert_eq!(read_users(&active), later_state);
+    active.run_admin_line(&restore).unwrap();
     assert_eq!(read_users(&active), earlier_state);
+}
+
+/// Returns `path` and everything below it that another account may access.
+fn list_exposed_paths(path: &Path) -> Vec<PathBuf> {
+    let is_exposed = path.metadata().is_ok_and(|metadata| metadata.mode() & 0o077 != 0);
+    let children =
+        path.read_dir().into_iter().flatten().flat_map(|entry| list_exposed_paths(&entry.unwrap().path()));
+    children.chain(is_exposed.then(|| path.to_owned())).collect()
+}
+
+#[test]
+fn enable_keeps_omitted_settings_and_files_are_private() {
+    let directory = create_memory_directory();
+    let path = directory.path().join("archive");
+    let cluster = start_archived_cluster(&[format!("archive={}", path.display())]);
+    for command in [
+        "archive enable --retention 30d",
+        "archive enable --interval 300ms",
+        "changes enable --retention 2h",
+        "changes enable --max-size 1MiB",
+        "changes enable",
+    ] {
+        cluster.run_admin_line(command).unwrap();
+    }
+    let expected = RetentionPolicy {
+        log: Some(LogRetention { duration_ms: 7_200_000, max_bytes: 1 << 20 }),
+        archive: Some(ArchivePolicy { retention_ms: 30 * 86_400_000, interval_ms: 300 }),
+    };
+    assert_eq!(cluster.fetch_status().unwrap().retention, expected);
+    wait_for_archive(&cluster, &format!("--archive={}", path.display()));
+    assert_eq!(list_exposed_paths(&path), Vec::<PathBuf>::new());
 }
 
 /// Returns the first object in the directory `kind` of partition 0.

@@ -14,7 +14,7 @@ use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
 
 use super::socket::ClientSocket;
-use crate::{ClientSettings, ClusterPin, Credentials};
+use crate::{ClientSettings, ClusterPin, Credentials, ReferralPolicy};
 
 /// Limits the first resolution of a name, and the attempt to connect to each of its addresses.
 const NAME_TIMEOUT: Duration = Duration::from_secs(12);
@@ -35,7 +35,7 @@ pub struct ClientOptions {
 }
 
 impl ClientOptions {
-    /// Reads the files that the options name.
+    /// Reads the files that the options name. Calls never leave the named cluster.
     pub fn load_config(&self) -> io::Result<ClientConfig> {
         // There is no default, because a tool must never write to a server that the user did not name.
         if self.addresses.is_empty() {
@@ -43,6 +43,7 @@ impl ClientOptions {
         }
         let mut config = ClientConfig::new(self.addresses.clone());
         config.settings.cluster = ClusterPin::new(self.cluster);
+        config.settings.referral_policy = ReferralPolicy::Fail;
         if let Some(directory) = &self.credentials {
             config.load_credentials(directory)?;
         }

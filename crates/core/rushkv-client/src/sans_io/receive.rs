@@ -258,6 +258,9 @@ impl<Token> ClientCore<Token> {
                 if self.has_waited_for_clocks(index) {
                     return self.expire_call(index, complete);
                 }
+                if self.is_referral_final() {
+                    return self.fail_call(index, Cause::Refused(get_error_text(reply)), complete);
+                }
                 self.get_next_retry_time(index).get_or_insert(now);
                 self.follow_referral(now, server, index);
                 return self.retry_call(now, index);

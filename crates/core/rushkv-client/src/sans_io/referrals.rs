@@ -13,6 +13,7 @@ use rushkv_types::{ClusterId, Duration, Epoch, Instant};
 use super::calls::CallIndex;
 use super::members::KnownBackups;
 use super::{ClientCore, ServerIndex};
+use crate::ReferralPolicy;
 
 /// For this long after a referral, the new side is about to become active, so the calls that it refuses are repeated soon.
 const ACTIVATION_TIMEOUT: Duration = Duration::from_secs(1);
@@ -107,9 +108,18 @@ impl<Token> ClientCore<Token> {
         }
     }
 
+    /// Returns whether the latest refusal is a referral that ends its call.
+    pub(super) fn is_referral_final(&self) -> bool {
+        self.settings.referral_policy == ReferralPolicy::Fail
+            && Referral::parse_error(&self.last_obstacle).is_some()
+    }
+
     /// Moves the partition of the call `index` to another cluster, if the error that `sender` has just given it names one.
     #[cold]
     pub(super) fn follow_referral(&mut self, now: Instant, sender: ServerIndex, index: CallIndex) {
+        if self.settings.referral_policy != ReferralPolicy::Follow {
+            return;
+        }
         let partition_index = self.get_partition_index(self.calls.get_call(index).slot);
         let Some((Referral { generation, location: Location { cluster, addresses } }, sender_cluster)) =
             Referral::parse_error(&self.last_obstacle).zip(self.links[sender as usize].cluster)

@@ -6,7 +6,7 @@ mod pipelines;
 mod reads;
 mod reply_timeouts;
 
-use rushkv_client::{CallError, Cause, ClusterPin, Request};
+use rushkv_client::{CallError, Cause, ClusterPin, ReferralPolicy, Request};
 use rushkv_types::{Duration, PartitionId, Random, get_slot_range};
 
 use self::cluster::{Cluster, PARTITION_COUNT, SERVER_COUNT, Server};
@@ -372,6 +372,25 @@ fn backlog_of_a_refusing_partition_is_not_retried_until_it_serves() {
     cluster.servers[3].call_error = None;
     cluster.advance_time(270);
     assert_eq!(cluster.partitions[3].log.len(), 1_000);
+}
+
+#[test]
+fn client_that_must_not_follow_a_referral_stays_in_its_cluster() {
+    let referral = "-TRYAGAIN partition 3 is served by cluster 00000000000000000000000000000abc at other:1 since generation 2; \
+                    the request was not applied\r\n";
+    for policy in [ReferralPolicy::Retry, ReferralPolicy::Fail] {
+        let mut cluster = Cluster::start_configured(|settings| settings.referral_policy = policy);
+        cluster.servers[3].call_error = Some(referral);
+        let call = cluster.submit_call(3, true);
+        cluster.advance_time(100);
+        cluster.servers[3].call_error = None;
+        cluster.advance_time(500);
+        match &cluster.results[call] {
+            Some(Err(CallError::NotApplied(Cause::Refused(_)))) if policy == ReferralPolicy::Fail => {}
+            Some(Ok(_)) if policy == ReferralPolicy::Retry => {}
+            result => panic!("{policy:?}: {result:?}"),
+        }
+    }
 }
 
 #[test]

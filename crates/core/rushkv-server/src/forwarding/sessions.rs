@@ -6,11 +6,13 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use rushkv_client::{
-    BatchId, CallError, CallResult, Cause, ClientCore, ClientSettings, Pipeline, ReplyAllowance, Transport,
+    BatchId, CallError, CallResult, Cause, ClientCore, ClientSettings, Pipeline, ReferralPolicy,
+    ReplyAllowance, Transport,
 };
 use rushkv_commands::MAX_REPLY_BYTES;
 use rushkv_resp::Protocol;
 use rushkv_types::driver::{ConnectionId, Host};
+use rushkv_types::standby::Referral;
 use rushkv_types::{ClusterMap, Duration, Instant, PartitionId, Random, Slot, Version, get_slot_range};
 
 use super::transactions::remove_annotation_reply;
@@ -245,6 +247,8 @@ impl Server {
                 // A tunnel shows the loss of its last message only by its silence. The call is repeated before it is late.
                 connection_timeout: self.settings.late_write_timeout / 2,
                 subscription_count: 1,
+                // Tunnels reach only the servers of this cluster.
+                referral_policy: ReferralPolicy::Retry,
                 // The limits of the connections bound the calls.
                 max_queue_delay: Duration::MAX,
                 max_request_bytes: self.settings.client_buffer_bytes,
@@ -373,9 +377,11 @@ impl Server {
         error: &CallError,
     ) {
         host.count_event("server_forwarding_failed");
-        self.forwarding
-            .failed_epochs
-            .insert(partition, self.replicator.get_map().partitions[partition].epoch);
+        // A referral has come from the primary, so that is reachable.
+        if Referral::parse_error(&error.to_string()).is_none() {
+            let epoch = self.replicator.get_map().partitions[partition].epoch;
+            self.forwarding.failed_epochs.insert(partition, epoch);
+        }
         let message = match error {
             CallError::NotApplied(cause) => {
                 self.counters.refusals += 1;

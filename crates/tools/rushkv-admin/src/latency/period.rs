@@ -1,7 +1,8 @@
 //! Periods of the history, and wall times as operators read and write them. Times are in the local time zone.
 
 use anyhow::{Context, ensure};
-use jiff::tz::TimeZone;
+use jiff::fmt::temporal::DateTimeParser;
+use jiff::tz::{Disambiguation, TimeZone};
 use jiff::{Timestamp, ZonedDateTime, civil};
 use rushkv_metrics::history::{COARSE_RETENTION_MS, COARSE_STEP_MS, FINE_RETENTION_MS, FINE_STEP_MS};
 use rushkv_types::WallTime;
@@ -84,19 +85,26 @@ pub fn format_time(time_ms: WallTime, format: &str) -> String {
     convert_to_zone(time_ms, TimeZone::system()).strftime(format).to_string()
 }
 
-/// Parses `14:02`, which is the latest such time up to `now`, `2027-01-08 14:02`, or a time with its offset.
+/// Parses `14:02`, which is the latest such time up to `now`, `2027-01-08 14:02`, or a time with its offset or zone.
 pub fn parse_time(text: &str, now: WallTime) -> anyhow::Result<WallTime> {
     parse_time_after(text, &convert_to_zone(now, TimeZone::system())).with_context(|| {
-        format!("cannot read the time {text:?}; expected 14:02, \"2027-01-08 14:02\" or 2027-01-08T14:02:00Z")
+        format!(
+            "cannot read the time {text:?}; expected 14:02, \"2027-01-08 14:02\" or 2027-01-08T14:02:00Z. A time that a \
+             change of daylight saving time repeats or skips needs its offset"
+        )
     })
 }
 
 fn parse_time_after(text: &str, now: &ZonedDateTime) -> Option<WallTime> {
     let convert_local =
-        |time: civil::DateTime| Some(time.to_zoned_datetime(now.time_zone().clone()).ok()?.timestamp());
-    let timestamp = if let Ok(timestamp) = text.parse() {
+        |time: civil::DateTime| now.time_zone().to_ambiguous_timestamp(time).unambiguous().ok();
+    // The parsers of the other forms discard a zone in brackets.
+    let timestamp = if text.contains('[') {
+        let parser = DateTimeParser::new().disambiguation(Disambiguation::Reject);
+        parser.parse_zoned_datetime(text).ok()?.timestamp()
+    } else if let Ok(timestamp) = text.replace(" UTC", "Z").parse() {
         timestamp
-    } else if let Ok(date_time) = text.parse() {
+    } else if let Ok(date_time) = text.parse::<civil::DateTime>() {
         convert_local(date_time)?
     } else {
         let time =
@@ -121,10 +129,25 @@ mod tests {
             ("14:02", Some("2027-01-07T12:02Z")),
             ("2027-01-08 13:00", Some("2027-01-08T11:00Z")),
             ("2027-01-08T11:30:00Z", Some("2027-01-08T11:30Z")),
+            ("2027-01-08 11:30:00 UTC", Some("2027-01-08T11:30Z")),
+            ("2027-01-08 11:30[UTC]", Some("2027-01-08T11:30Z")),
+            ("2027-01-08 11:30[+09:00]", Some("2027-01-08T02:30Z")),
+            ("2027-01-08 11:30+01:00[+09:00]", None),
+            ("2027-01-08 11:30[No/Zone]", None),
             ("25:00", None),
             ("noon", None),
         ] {
             assert_eq!(parse_time_after(text, &now), expected.map(parse_utc), "{text}");
+        }
+    }
+
+    #[test]
+    fn local_time_that_occurs_twice_or_never_is_refused() {
+        let now = convert_to_zone(0, TimeZone::posix("CET-1CEST,M3.5.0,M10.5.0/3").unwrap());
+        for (text, is_valid) in
+            [("2026-10-25 02:30", false), ("2026-03-29 02:30", false), ("2026-10-25 02:30+01:00", true)]
+        {
+            assert_eq!(parse_time_after(text, &now).is_some(), is_valid, "{text}");
         }
     }
 

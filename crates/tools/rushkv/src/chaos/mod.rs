@@ -11,7 +11,7 @@ use rushkv_chaos::{
     Schedule, run_chaos,
 };
 use rushkv_check::history::{CheckSettings, History};
-use rushkv_client::ClientOptions;
+use rushkv_client::{ClientOptions, ReferralPolicy};
 
 const LOCAL_HEADING: &str = "Local cluster";
 const EXTERNAL_HEADING: &str = "Existing cluster (faults are injected from outside)";
@@ -165,6 +165,8 @@ fn record_external_cluster(arguments: &ChaosArguments) -> Result<ChaosReport> {
         credentials: arguments.credentials.clone(),
     };
     let mut settings = RecorderSettings::new(options.load_config()?, arguments.seed);
+    // The recorder stands for an application.
+    settings.client.settings.referral_policy = ReferralPolicy::Follow;
     let max_outage = Duration::from_secs(arguments.max_outage);
     settings.client.settings.call_timeout = max_outage.saturating_add(Duration::from_secs(5));
     settings.rate = arguments.rate;
