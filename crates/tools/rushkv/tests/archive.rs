@@ -273,7 +273,8 @@ fn enable_keeps_omitted_settings_and_files_are_private() {
         log: Some(LogRetention { duration_ms: 7_200_000, max_bytes: 1 << 20 }),
         archive: Some(ArchivePolicy { retention_ms: 30 * 86_400_000, interval_ms: 300 }),
     };
-    assert_eq!(cluster.fetch_status().unwrap().retention, expected);
+    let status: Value = serde_json::from_str(&cluster.run_admin_line("status --json").unwrap()).unwrap();
+    assert_eq!(status["retention"], serde_json::to_value(expected).unwrap());
     wait_for_archive(&cluster, &format!("--archive={}", path.display()));
     assert_eq!(list_exposed_paths(&path), Vec::<PathBuf>::new());
 }
