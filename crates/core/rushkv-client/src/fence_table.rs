@@ -22,6 +22,8 @@ impl Scope {
 struct SharedFences {
     /// The number of guards with [`FenceGuard::has_items`].
     item_guard_count: AtomicUsize,
+    /// The number of guards with [`Scope::NONE`]. `counts` lacks them, so that they cost the calls no lock.
+    unscoped_guard_count: AtomicUsize,
     /// Whether `counts` has entries. Calls read it without the lock.
     has_fences: AtomicBool,
     counts: Mutex<BTreeMap<Scope, usize>>,
@@ -35,9 +37,13 @@ impl FenceTable {
     /// Blocks the calls that overlap `scope` until the guard is dropped.
     pub(crate) fn add_fence(&self, scope: Scope, has_items: bool) -> FenceGuard {
         self.0.item_guard_count.fetch_add(has_items.into(), Ordering::SeqCst);
-        let mut counts = self.lock_counts();
-        *counts.entry(scope).or_default() += 1;
-        self.0.has_fences.store(true, Ordering::SeqCst);
+        if scope == Scope::NONE {
+            self.0.unscoped_guard_count.fetch_add(1, Ordering::SeqCst);
+        } else {
+            let mut counts = self.lock_counts();
+            *counts.entry(scope).or_default() += 1;
+            self.0.has_fences.store(true, Ordering::SeqCst);
+        }
         FenceGuard { table: self.clone(), scope, has_items }
     }
 
@@ -47,7 +53,12 @@ impl FenceTable {
         self.0.has_fences.load(Ordering::SeqCst)
     }
 
-    /// Returns whether the end of the program could lose the items of a pop that no caller has received.
+    /// Returns whether [`Self::has_fences`] holds, or a confirmation or a dead letter of popped items is unfinished.
+    pub fn has_unfinished_writes(&self) -> bool {
+        self.has_fences() || self.0.unscoped_guard_count.load(Ordering::SeqCst) > 0
+    }
+
+    /// Returns whether the end of the program could lose the items of a pop without a receipt that no caller has received.
     pub fn has_undelivered_items(&self) -> bool {
         self.0.item_guard_count.load(Ordering::SeqCst) > 0
     }
@@ -70,13 +81,17 @@ impl FenceTable {
 pub(crate) struct FenceGuard {
     table: FenceTable,
     pub scope: Scope,
-    /// Whether it belongs to a pop without a caller, or to the return of its items.
-    has_items: bool,
+    /// Whether it belongs to a pop without a caller and a receipt, or to the return of its items.
+    pub has_items: bool,
 }
 
 impl Drop for FenceGuard {
     fn drop(&mut self) {
         self.table.0.item_guard_count.fetch_sub(self.has_items.into(), Ordering::SeqCst);
+        if self.scope == Scope::NONE {
+            self.table.0.unscoped_guard_count.fetch_sub(1, Ordering::SeqCst);
+            return;
+        }
         let mut counts = self.table.lock_counts();
         let count = counts.get_mut(&self.scope).expect("a guard is counted");
         *count -= 1;

@@ -322,7 +322,7 @@ impl<'a> Context<'a> {
         object_type: ObjectType,
         members: &[ScoredMember<'_>],
     ) -> Result {
-        self.delete_key(key, self.get_header(key)?)?;
+        self.replace_key(key, self.get_header(key)?)?;
         let key = Key::from_user(key);
         for &member in members {
             match object_type {

@@ -26,6 +26,8 @@ const SHRINKING_COMMANDS: &[&str] = &[
     "persist",
     "pexpire",
     "pexpireat",
+    "rkv.abandon",
+    "rkv.confirm",
     "rpop",
     "spop",
     "srem",
@@ -47,7 +49,7 @@ impl Command<'_> {
     pub fn may_add_data(&self) -> bool {
         match self.get_inner_command() {
             // The refusal of a return would lose its items.
-            Some(_) if self.spec.name == "rkv.return" => false,
+            Some(_) if matches!(self.spec.name, "rkv.return" | "rkv.release") => false,
             Some(inner_command) => inner_command.may_add_data(),
             None => self.is_write() && !SHRINKING_COMMANDS.contains(&self.spec.name),
         }

@@ -1,7 +1,8 @@
 //! The write that puts the items of a blocking pop back, if its reply is never sent.
 //!
-//! A process that has undelivered items keeps them until a primary has accepted one of two writes. `RKV.RETURN` puts them back
-//! at most once, or shows that they must not return. If it fails, a *dead letter* stores them in a hash beside their key.
+//! Items that cannot return become a *dead letter* in a hash beside their key. If the pop has a [receipt](crate::pop_receipts), the
+//! write is `RKV.RELEASE`, and the partition stores any dead letter itself. Before feature version 2 a process has the only copy. It
+//! keeps that until a primary has accepted `RKV.RETURN`, or else the dead letter.
 
 use std::borrow::Cow;
 
@@ -10,11 +11,13 @@ use rushkv_resp::{Reply, encode_request, parse_reply, split_arguments};
 use rushkv_types::{Epoch, Slot, Version, append_slot_suffix, compute_slot};
 
 use crate::command::Command;
+use crate::pop_receipts::ReceiptId;
 
 /// Follows the key of a pop in the name of its dead letters.
 const DEAD_LETTER_SUFFIX: &[u8] = b":rkv-undelivered";
 /// The longest prefix of a key that leaves room for both suffixes.
 const MAX_DEAD_LETTER_PREFIX_BYTES: usize = MAX_KEY_BYTES - 32;
+const RELEASE_NAME: &[u8] = b"RKV.RELEASE";
 
 /// The most that a dead letter adds to an item, in its request or in its write.
 const DEAD_LETTER_BYTES_PER_ITEM: usize = 96;
@@ -45,6 +48,15 @@ pub struct ItemReturn {
 }
 
 impl ItemReturn {
+    /// The reply of a write that has stored the items of a receipt as a dead letter.
+    pub const DEAD_LETTER_REPLY: &[u8] = b"+DEADLETTER\r\n";
+
+    /// Returns the receipt of the pop, if it has one.
+    pub fn get_receipt_id(&self) -> Option<ReceiptId> {
+        let [RELEASE_NAME, key, version, ..] = split_arguments(&self.command)[..] else { return None };
+        Some(ReceiptId { version: Version(str::from_utf8(version).ok()?.parse().ok()?), key: key.to_vec() })
+    }
+
     /// Returns a form of the command that first checks whether its pop, which was logged in `epoch`, has committed.
     pub fn encode_conditional_command(&self, epoch: Epoch) -> Vec<u8> {
         let (arguments, mut command) = (split_arguments(&self.command), Vec::new());
@@ -55,8 +67,16 @@ impl ItemReturn {
 
     /// Returns the name of the hash for the dead letters. It has the slot of the key, and the prefix that its user may write.
     pub fn build_dead_letter_key(&self) -> Vec<u8> {
+        self.build_numbered_dead_letter_key(0)
+    }
+
+    /// Returns the name that replaces the first `name_index` ones, whose keys are no hashes or have a deadline.
+    pub(crate) fn build_numbered_dead_letter_key(&self, name_index: u32) -> Vec<u8> {
         let key = split_arguments(&self.command)[1];
         let mut name = [&key[..key.len().min(MAX_DEAD_LETTER_PREFIX_BYTES)], DEAD_LETTER_SUFFIX].concat();
+        if name_index > 0 {
+            name.extend(format!("-{name_index}").bytes());
+        }
         append_slot_suffix(&mut name, self.slot);
         name
     }
@@ -84,7 +104,9 @@ impl Command<'_> {
     /// its destination, and those of a pop inside `RKV.ONCE` in its record.
     #[inline]
     pub fn get_pop_source(&self) -> Option<PopSource> {
-        self.spec.timeout?;
+        if self.spec.timeout.is_none() {
+            return self.get_inner_command().filter(|_| self.requests_receipt())?.get_pop_source();
+        }
         match self.spec.name {
             "blpop" => Some(PopSource::ListHead),
             "brpop" => Some(PopSource::ListTail),
@@ -109,18 +131,35 @@ fn collect_values<'a>(reply: Reply<'a>, values: &mut Vec<Cow<'a, [u8]>>) {
 }
 
 impl PopSource {
+    /// Returns [`Pop::build_return`] for a pop without a receipt.
+    pub fn build_return(self, reply: &[u8], version: Version) -> Option<ItemReturn> {
+        Pop { source: self, has_receipt: false }.build_return(reply, version)
+    }
+}
+
+/// A blocking pop whose items the process that has sent or executed it delivers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Pop {
+    /// From where it takes its items.
+    pub source: PopSource,
+    /// Whether it writes a receipt.
+    pub has_receipt: bool,
+}
+
+impl Pop {
     /// Returns the write that undoes the pop with the encoded `reply` and `version`, or `None` if that has no items. The reply
     /// may be that of a transaction of the pop. A member that has been added again meanwhile keeps its new score.
     pub fn build_return(self, reply: &[u8], version: Version) -> Option<ItemReturn> {
+        let command_name = if self.has_receipt { RELEASE_NAME } else { b"RKV.RETURN" };
         let mut values = Vec::new();
         collect_values(parse_reply(reply).ok()??.0, &mut values);
         let [key, items @ ..] = &values[..] else { return None };
         let version = version.to_string();
-        let mut arguments: Vec<&[u8]> = vec![b"RKV.RETURN", key, version.as_bytes()];
-        match self {
-            Self::ListHead => arguments.extend([b"LPUSH", &**key]),
-            Self::ListTail => arguments.extend([b"RPUSH", &**key]),
-            Self::SortedSet => arguments.extend([b"ZADD", &**key, b"NX"]),
+        let mut arguments: Vec<&[u8]> = vec![command_name, key, version.as_bytes()];
+        match self.source {
+            PopSource::ListHead => arguments.extend([b"LPUSH", &**key]),
+            PopSource::ListTail => arguments.extend([b"RPUSH", &**key]),
+            PopSource::SortedSet => arguments.extend([b"ZADD", &**key, b"NX"]),
         }
         // The reversal also puts each score before its member.
         arguments.extend(items.iter().rev().map(|item| &**item));

@@ -35,6 +35,7 @@ pub mod notifications;
 mod once;
 mod overlay;
 mod owned_request;
+mod pop_receipts;
 mod pop_records;
 pub mod publications;
 mod random_key;
@@ -66,13 +67,14 @@ pub use handlers::dump::check_value_sizes;
 pub use handlers::streams::reads::read_last_stream_id;
 pub use handlers::versions::VERSION_OFFSET_KEY;
 pub use hash_repair::{FIELD_DEADLINES_START, HashAudit, HashRepair};
-pub use item_return::{ItemReturn, PopSource};
+pub use item_return::{ItemReturn, Pop, PopSource};
 pub use key_changes::KeyChanges;
 pub use mutation::{
     Change, DecodeError, MUTATION_FORMAT_VERSION, Mutation, MutationBuffer, decode_mutations,
 };
 pub use once::{ONCE_RETENTION_MS, build_session_name};
 pub use owned_request::{OwnedRequest, SharedBuffer};
+pub use pop_receipts::{RECEIPT_INDEX_KEY, ReceiptId, encode_pop_with_receipt, list_open_receipts};
 pub use random_key::{RANDOM_KEY_PAGE_SIZE, RandomKeySearch};
 pub use scan::ScanOptions;
 pub use scripting::{

@@ -11,13 +11,13 @@
 //! | returns | `u`, key | the lowest version for which the record is complete, then the versions that have returned |
 //!
 //! The epochs tell a former primary whether its pop has committed: an entry commits only after the earlier ones of its epoch.
-//! The returned versions let a return be repeated after any time.
+//! The returned versions let a return be repeated after any time. A pop with a [receipt](crate::pop_receipts) needs neither.
 
 use rushkv_types::{Epoch, Version, WallTime};
 use smallvec::SmallVec;
 
 use crate::arguments::parse_count;
-use crate::command::resolve_command;
+use crate::command::{Command, resolve_command};
 use crate::context::{Context, Environment};
 use crate::error::{CORRUPT_DATA, NOT_AN_INTEGER, Result, SYNTAX_ERROR, fail_with};
 use crate::mutation::{Change, MutationBuffer};
@@ -37,7 +37,7 @@ const MAX_RETURN_COUNT: usize = 16_384;
 
 #[derive(Clone, PartialEq)]
 struct PopRecord {
-    /// The record of earlier pops has been swept, so nothing shows whether they may return.
+    /// The record of earlier pops has been swept, or their key has been replaced, so nothing shows whether they may return.
     first_pop_version: Version,
     min_pop_version: Version,
     key_deadline: Option<WallTime>,
@@ -92,6 +92,14 @@ impl PopRecord {
 
     fn is_key_expired(&self, environment: &Environment) -> bool {
         self.key_deadline.is_some_and(|deadline| deadline <= environment.now)
+    }
+
+    /// Returns the record after the current request has set `key_deadline`.
+    fn change_deadline(self, key_deadline: Option<WallTime>, environment: &Environment) -> Self {
+        Self {
+            key_deadline,
+            ..if self.is_key_expired(environment) { self.cancel_returns(environment) } else { self }
+        }
     }
 
     /// Returns the record after a deletion by the current request.
@@ -158,10 +166,16 @@ impl Context<'_> {
 
     /// Records the new deadline of `key`, which its popped items share.
     pub(crate) fn record_queue_deadline(&mut self, key: &[u8], key_deadline: Option<WallTime>) -> Result {
-        self.update_pop_record(key, |record, environment| {
-            let record =
-                if record.is_key_expired(environment) { record.cancel_returns(environment) } else { record };
-            PopRecord { key_deadline, ..record }
+        self.update_pop_record(key, |record, environment| record.change_deadline(key_deadline, environment))
+    }
+
+    /// Discards the value of `key`, which the current command moves or derives from other keys. `header` is `None` if it is absent.
+    /// The new value may be meant to include the undelivered items of earlier pops, so those become dead letters.
+    pub(crate) fn replace_key(&mut self, key: &[u8], header: Option<Header<'_>>) -> Result {
+        header.inspect(|header| self.mutations.push_key_deletion(Key::from_user(key), header));
+        self.update_pop_record(key, |record, environment| PopRecord {
+            first_pop_version: environment.get_write_version() + 1,
+            ..record.change_deadline(None, environment)
         })
     }
 
@@ -184,36 +198,107 @@ impl Context<'_> {
     }
 }
 
-/// `RKV.RETURN key pop_version command...` runs the push that undoes a blocking pop, unless it has returned, or `key` has been deleted or has
-/// expired since. It then replies with 0. A key that the push creates gets its former deadline. With `pop_version@epoch`, it
-/// also replies with 0 if that pop has not committed, and fails if no record shows that. `epoch` is that of the pop's log entry.
-pub(crate) fn execute_return(context: &mut Context<'_>, arguments: &[&[u8]]) -> Result {
-    let (key, push) = (arguments[1], resolve_command(&arguments[3..])?);
-    let mut numbers =
-        arguments[2].splitn(2, |&byte| byte == b'@').map(|text| parse_count(text, 0, NOT_AN_INTEGER));
-    let (pop_version, pop_epoch) =
-        (Version(numbers.next().expect("a split has a part")?), numbers.next().transpose()?);
-    if !matches!(push.spec.name, "lpush" | "rpush" | "zadd") || push.arguments[1] != key {
-        return fail_with(SYNTAX_ERROR);
+/// What the records say about the items of a committed pop.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum ReturnVerdict {
+    /// They may return. A key that this creates gets `key_deadline`.
+    Permitted { key_deadline: Option<WallTime> },
+    /// Their key has been deleted or has expired.
+    Cancelled,
+    /// Their key has been replaced or renamed, or its records have been swept.
+    Unknown,
+}
+
+/// The arguments of `RKV.RETURN` and `RKV.RELEASE`.
+pub(crate) struct ReturnArguments<'a> {
+    pub key: &'a [u8],
+    pub pop_version: Version,
+    /// The epoch of the pop's log entry, if that may not have committed.
+    pub pop_epoch: Option<Epoch>,
+    pub push: Command<'a>,
+}
+
+impl<'a> ReturnArguments<'a> {
+    pub(crate) fn parse_arguments(arguments: &'a [&'a [u8]]) -> Result<Self> {
+        let (key, push) = (arguments[1], resolve_command(&arguments[3..])?);
+        let mut numbers =
+            arguments[2].splitn(2, |&byte| byte == b'@').map(|text| parse_count(text, 0, NOT_AN_INTEGER));
+        let (pop_version, pop_epoch) =
+            (Version(numbers.next().expect("a split has a part")?), numbers.next().transpose()?.map(Epoch));
+        if !matches!(push.spec.name, "lpush" | "rpush" | "zadd") || push.arguments[1] != key {
+            return fail_with(SYNTAX_ERROR);
+        }
+        Ok(Self { key, pop_version, pop_epoch, push })
     }
+}
+
+impl Context<'_> {
+    /// Decides whether the items that the pop with `pop_version` has taken from `key` may return.
+    pub(crate) fn decide_return(&self, key: &[u8], pop_version: Version) -> Result<ReturnVerdict> {
+        let name = build_record_name(key);
+        let [partition_record, record] =
+            [PARTITION_RECORD_KEY, Key::from_hidden(&name)].map(|key| PopRecord::read_record(self.view, key));
+        let (Some(partition_record), Some(record)) = (partition_record?, record?) else {
+            return Ok(ReturnVerdict::Unknown);
+        };
+        if pop_version < partition_record.min_pop_version.max(record.min_pop_version)
+            || self.environment.has_passed(record.key_deadline)?
+        {
+            Ok(ReturnVerdict::Cancelled)
+        } else if pop_version < partition_record.first_pop_version.max(record.first_pop_version) {
+            Ok(ReturnVerdict::Unknown)
+        } else {
+            Ok(ReturnVerdict::Permitted { key_deadline: record.key_deadline })
+        }
+    }
+
+    /// Runs `push`. A key that it creates gets `key_deadline`.
+    pub(crate) fn push_returned_items(
+        &mut self,
+        push: Command<'_>,
+        key_deadline: Option<WallTime>,
+    ) -> Result {
+        let key = Key::from_user(push.arguments[1]);
+        let (is_created, mutation_offset) =
+            (self.get_header(key.name)?.is_none(), self.mutations.mark_offset());
+        self.run_handler(push)?;
+        if is_created && key_deadline.is_some() {
+            let mut encoded_header = Vec::new();
+            for mutation in self.mutations.iter_from(mutation_offset) {
+                if let Change::PutHeader(header) = mutation.change {
+                    Header { expires_at: key_deadline, ..header }.encode_into(&mut encoded_header);
+                }
+            }
+            self.put_header(key, Header::decode_from(&encoded_header).map_err(|_| CORRUPT_DATA)?);
+        }
+        Ok(())
+    }
+}
+
+/// `RKV.RETURN key pop_version command...` runs the push that undoes a blocking pop without a receipt, unless it has returned, or `key` has
+/// been deleted or has expired since. It then replies with 0. With `pop_version@epoch`, it also replies with 0 if that pop has not committed,
+/// and fails if no record shows that.
+pub(crate) fn execute_return(context: &mut Context<'_>, arguments: &[&[u8]]) -> Result {
+    let ReturnArguments { key, pop_version, pop_epoch, push } = ReturnArguments::parse_arguments(arguments)?;
     let (name, returns_name) = (build_record_name(key), [b"u", key].concat());
     let returns_record = context.view.get_header(Key::from_hidden(&returns_name));
-    let [partition_record, record] =
-        [PARTITION_RECORD_KEY, Key::from_hidden(&name)].map(|key| PopRecord::read_record(context.view, key));
-    let (partition_record, record) = (partition_record?, record?);
-    let (Some(partition_record), Some(record)) = (partition_record, record) else {
+    let verdict = context.decide_return(key, pop_version)?;
+    let Some(record) = PopRecord::read_record(context.view, Key::from_hidden(&name))? else {
         return fail_with(format!("ERR the key has had no blocking pop in the last {RETENTION_MS} ms"));
     };
-    if pop_version < partition_record.min_pop_version.max(record.min_pop_version)
-        || context.environment.has_passed(record.key_deadline)?
-    {
-        context.reply.write_integer(0);
-        return Ok(());
+    match verdict {
+        ReturnVerdict::Permitted { .. } => {}
+        ReturnVerdict::Cancelled => {
+            context.reply.write_integer(0);
+            return Ok(());
+        }
+        ReturnVerdict::Unknown => {
+            return fail_with(format!(
+                "ERR the pop with version {pop_version} precedes the records of its key"
+            ));
+        }
     }
-    if pop_version < partition_record.first_pop_version.max(record.first_pop_version) {
-        return fail_with(format!("ERR the pop with version {pop_version} precedes the records of its key"));
-    }
-    if let Some(epoch) = pop_epoch
+    if let Some(Epoch(epoch)) = pop_epoch
         && !record.last_pops.iter().any(|pop| pop[0] == epoch && pop[1] >= pop_version.0)
     {
         if record.last_pops.get(MAX_EPOCH_COUNT - 1).is_some_and(|oldest_pop| oldest_pop[0] > epoch) {
@@ -238,18 +323,7 @@ pub(crate) fn execute_return(context: &mut Context<'_>, arguments: &[&[u8]]) -> 
     if versions.len() > MAX_RETURN_COUNT {
         versions[0] = versions.remove(1) + 1;
     }
-    let (is_created, mutation_offset) = (context.get_header(key)?.is_none(), context.mutations.mark_offset());
-    context.run_handler(push)?;
-    if is_created && record.key_deadline.is_some() {
-        let mut encoded_header = Vec::new();
-        for mutation in context.mutations.iter_from(mutation_offset) {
-            if let Change::PutHeader(header) = mutation.change {
-                Header { expires_at: record.key_deadline, ..header }.encode_into(&mut encoded_header);
-            }
-        }
-        context
-            .put_header(Key::from_user(key), Header::decode_from(&encoded_header).map_err(|_| CORRUPT_DATA)?);
-    }
+    context.push_returned_items(push, record.key_deadline)?;
     let value: Vec<u8> = versions.into_iter().flat_map(u64::to_le_bytes).collect();
     let retained_until = context.environment.get_ttl_origin().saturating_add(RETENTION_MS);
     context.put_string(Key::from_hidden(&returns_name), &value, Some(retained_until));

@@ -9,7 +9,7 @@ use crate::handlers::{
 };
 use crate::spec::MemberPositions::{AfterKey, At, FieldValuePairs, ScoreMemberPairs};
 use crate::spec::{Access, CommandSpec, Handler, KeyPositions, MemberPositions, Subcommand, TimeoutPosition};
-use crate::{once, pop_records, publications, scripting};
+use crate::{once, pop_receipts, pop_records, publications, scripting};
 
 const ONE_KEY: KeyPositions = KeyPositions::Range { first: 1, last: 1, step: 1 };
 const TWO_KEYS: KeyPositions = KeyPositions::Range { first: 1, last: 2, step: 1 };
@@ -163,6 +163,10 @@ const DEFINITIONS: &[CommandSpec] = &[
     define_write("bzmpop", -5, blocking::execute_bzmpop).with_timeout_before_counted_keys(),
     define_read("rkv.await", -3, blocking::execute_await).with_timeout_after(KEYS_BEFORE_TIMEOUT),
     define_write("rkv.return", -6, pop_records::execute_return).with_keys(KeyPositions::Wrapper),
+    define_write("rkv.pop", -6, pop_receipts::execute_pop).with_keys(KeyPositions::Wrapper),
+    define_write("rkv.confirm", 3, pop_receipts::execute_confirm),
+    define_write("rkv.release", -6, pop_receipts::execute_release).with_keys(KeyPositions::Wrapper),
+    define_write("rkv.abandon", 3, pop_receipts::execute_abandon),
     // Streams.
     define_write("xadd", -5, entries::execute_xadd),
     define_write("xtrim", -4, entries::execute_xtrim),

@@ -351,7 +351,7 @@ async fn serve_connections(
                 let (stop_signal, fences) =
                     (stop_signal.clone(), settings.frontend.cluster.settings.fences.clone());
                 tokio::task::spawn_local(async move {
-                    while stop_signal.has_listeners() || fences.has_fences() {
+                    while stop_signal.has_listeners() || fences.has_unfinished_writes() {
                         tokio::time::sleep(STOP_CHECK_INTERVAL).await;
                     }
                     drop(sender);

@@ -216,6 +216,7 @@ impl SplitRequest {
             return self.into_merge_plan(true, protocol).merge_results(PartResults::default());
         };
         let call = client.submit_request(Request {
+            pop_source: None,
             reply_timeout: client.get_default_reply_timeout(),
             slot,
             is_write: group.is_write,

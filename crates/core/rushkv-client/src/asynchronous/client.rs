@@ -8,9 +8,12 @@ use std::time::Duration;
 use rushkv_commands::{ItemReturn, PopSource, resolve_command};
 use rushkv_resp::native::Envelope;
 use rushkv_resp::{ParsedRequest, Reply, RequestParser, parse_reply, split_arguments};
+use rushkv_types::Slot;
+use tokio::runtime::Handle;
 use tokio::sync::{mpsc, oneshot};
 
 use super::config::ClientConfig;
+use super::delivery::Delivery;
 use super::driver::{Driver, Responder, TurnTask, send_response};
 use crate::{BatchId, CallError, ClientCounters, Request, WriteId};
 
@@ -53,6 +56,8 @@ impl RawResponse {
 pub struct Client {
     driver: Arc<Driver>,
     turn_task: Arc<TurnTask>,
+    /// Also runs the separate clients, because the runtime of their first caller may end sooner.
+    runtime: Handle,
     waiting_client: Arc<OnceLock<Client>>,
     /// Sends the abandonable calls. On shared connections, a backlog of other calls would delay their abandonment.
     abandoning_client: Arc<OnceLock<Client>>,
@@ -68,6 +73,7 @@ impl Client {
         Self {
             driver,
             turn_task,
+            runtime: Handle::current(),
             waiting_client: Arc::default(),
             abandoning_client: Arc::default(),
             reply_timeout: None,
@@ -90,6 +96,7 @@ impl Client {
             (settings.hedges_reads, settings.spreads_hot_keys, settings.zone) = (false, false, None);
             // The latency of a blocking command says nothing about the server's load.
             (settings.max_queue_delay, settings.reply_timeout) = (Duration::MAX, None);
+            let _context = self.runtime.enter();
             Self::new(config)
         });
         let call_count = client.driver.lock_core().get_call_count();
@@ -112,33 +119,44 @@ impl Client {
         request: Request<'_>,
         abandonment: impl Future<Output = ()>,
     ) -> Result<RawResponse, CallError> {
+        let (response, delivery) = self.execute_deliverable_request(request, abandonment).await?;
+        delivery.into_iter().for_each(Delivery::confirm_items);
+        Ok(response)
+    }
+
+    /// Like [`Self::execute_abandonable_request`], for a caller that passes popped items on, and may fail to.
+    pub async fn execute_deliverable_request(
+        &self,
+        request: Request<'_>,
+        abandonment: impl Future<Output = ()>,
+    ) -> Result<(RawResponse, Option<Delivery>), CallError> {
         let (sender, receiver) = oneshot::channel();
-        let (client, pop_source) =
-            (self.get_separate_client(&self.abandoning_client), find_pop_source(&request));
-        let result = client.driver.update_core(|core, now| {
-            let id = core.submit_abandonable_call(now, request, Responder::Future(sender))?;
-            id.zip(pop_source).into_iter().for_each(|(id, source)| core.mark_pop(id, source));
-            Ok(id)
-        });
-        let id = result.map_err(|(_, error): (Responder, _)| error)?;
+        let client = self.get_separate_client(&self.abandoning_client);
+        let request = Request { pop_source: find_pop_source(&request), ..request };
+        let result = client
+            .driver
+            .update_core(|core, now| core.submit_abandonable_call(now, request, Responder::Future(sender)));
+        let id = result.map_err(|(_, error)| error)?;
         let call = PendingCall { receiver, _turn_task: client.turn_task.clone() };
-        let mut guard = WriteGuard { driver: &client.driver, id, pop_source, call };
-        tokio::select! {
+        let mut guard = WriteGuard { client, id, pop: request.pop_source.zip(Some(request.slot)), call };
+        let result = tokio::select! {
             biased;
-            () = abandonment => {}
-            result = &mut guard.call => return result,
-        }
-        match guard.abandon_call() {
-            Some(result) => result,
-            None => (&mut guard.call).await,
-        }
+            () = abandonment => match guard.abandon_call() {
+                Some(result) => result,
+                None => (&mut guard.call).await,
+            },
+            result = &mut guard.call => result,
+        };
+        guard.id = None;
+        let response = result?;
+        let delivery = guard.begin_delivery(&response);
+        Ok((response, delivery))
     }
 
     /// Puts the items of a pop of [`Self::execute_abandonable_request`] back, if the caller could not pass them on.
     pub fn return_items(&self, item_return: ItemReturn) {
         // Unlike a further client of the chain, the first one has the routes.
-        let client = self.abandoning_client.get().unwrap_or(self);
-        client.driver.update_core(|core, _| core.return_items(item_return));
+        self.abandoning_client.get().unwrap_or(self).driver.decide_pop(|core| core.return_items(item_return));
     }
 
     /// Starts a batch for [`crate::Pipeline::send_batches`]. Its result goes to `sender` while a handle exists.
@@ -209,28 +227,25 @@ fn find_pop_source(request: &Request<'_>) -> Option<PopSource> {
 
 /// Abandons an unfinished write when dropped.
 struct WriteGuard<'a> {
-    driver: &'a Driver,
+    client: &'a Client,
     id: Option<WriteId>,
-    pop_source: Option<PopSource>,
+    pop: Option<(PopSource, Slot)>,
     call: PendingCall,
 }
 
 impl WriteGuard<'_> {
+    fn begin_delivery(&self, response: &RawResponse) -> Option<Delivery> {
+        Delivery::from_response((&self.client.driver, &self.client.turn_task), self.pop?, response)
+    }
+
     /// Abandons the write. Returns its result if that had already arrived, with an error in place of popped items.
     fn abandon_call(&mut self) -> Option<Result<RawResponse, CallError>> {
         let id = self.id.take()?;
-        self.driver.update_core(|core, _| {
-            core.abandon_write(id);
-            let result = self.call.receiver.try_recv().ok()?;
-            let reply = self.pop_source.zip(result.as_ref().ok());
-            let Some(item_return) = reply.and_then(|(source, reply)| {
-                source.build_return(&reply.bytes, rushkv_types::Version(reply.version))
-            }) else {
-                return Some(result);
-            };
-            core.return_items(item_return);
-            Some(Err(CallError::Uncertain(crate::Cause::Abandoned)))
-        })
+        self.client.driver.decide_pop(|core| core.abandon_write(id));
+        let result = self.call.receiver.try_recv().ok()?;
+        let delivery = result.as_ref().ok().and_then(|response| self.begin_delivery(response));
+        // Dropping it puts the items back.
+        Some(delivery.map_or(result, |_| Err(CallError::Uncertain(crate::Cause::Abandoned))))
     }
 }
 

@@ -6,7 +6,8 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
+use std::time::Duration;
 
 use rushkv_types::Instant;
 use rushkv_types::driver::ConnectionId;
@@ -23,6 +24,8 @@ const MIN_READ_BUFFER_BYTES: usize = 32 << 10;
 const MAX_READ_BUFFER_BYTES: usize = 256 << 10;
 const MAX_CHUNK_BYTES: usize = 256 << 10;
 const MAX_QUEUED_CHUNKS: usize = 2;
+/// The time for which the end of a runtime waits until the decisions about popped items have reached their primaries.
+const EXIT_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// The receiver of one call's result.
 pub(super) enum Responder {
@@ -45,12 +48,16 @@ impl Drop for TaskGuard {
     }
 }
 
-/// Ends the turns of a driver when dropped, but not before the undelivered items of pops have returned.
+/// Ends the turns of a driver when dropped, but not before the items of its pops have been confirmed or have returned.
 pub(super) struct TurnTask(Arc<Driver>);
 
 impl TurnTask {
     pub fn spawn_task(driver: Arc<Driver>) -> Self {
-        tokio::spawn(driver.clone().run_turns());
+        let exit_guard = ExitGuard(driver.clone());
+        tokio::spawn(async move {
+            let driver = &exit_guard.0;
+            driver.run_turns(|| driver.is_unused.load(Ordering::SeqCst)).await
+        });
         Self(driver)
     }
 }
@@ -62,6 +69,18 @@ impl Drop for TurnTask {
     }
 }
 
+/// Finishes the pops of a driver whose runtime ends, as when `main` returns.
+struct ExitGuard(Arc<Driver>);
+
+impl Drop for ExitGuard {
+    fn drop(&mut self) {
+        self.0
+            .exit_deadline
+            .get_or_init(|| tokio::time::Instant::from_std(std::time::Instant::now() + EXIT_TIMEOUT));
+        self.0.finish_pops_after_exit();
+    }
+}
+
 /// The state that callers and tasks share.
 pub(super) struct Driver {
     pub(super) config: ClientConfig,
@@ -70,6 +89,10 @@ pub(super) struct Driver {
     turn_request: Notify,
     /// Whether the last handle and the last future have been dropped.
     is_unused: AtomicBool,
+    /// Present once the turn task has ended.
+    exit_deadline: OnceLock<tokio::time::Instant>,
+    /// Is held by the thread that runs turns after that.
+    exit_lock: Mutex<()>,
 }
 
 impl Driver {
@@ -83,6 +106,8 @@ impl Driver {
             origin: tokio::time::Instant::now(),
             turn_request: Notify::new(),
             is_unused: AtomicBool::new(false),
+            exit_deadline: OnceLock::new(),
+            exit_lock: Mutex::new(()),
         }
     }
 
@@ -101,10 +126,36 @@ impl Driver {
         Instant::ZERO + self.origin.elapsed()
     }
 
-    async fn run_turns(self: Arc<Self>) {
+    /// Applies `decide`, which may start a write about popped items. The end of a runtime drops its tasks in any order.
+    pub fn decide_pop(self: &Arc<Self>, decide: impl FnOnce(&mut ClientCore<Responder>)) {
+        self.update_core(|core, _| decide(core));
+        self.finish_pops_after_exit();
+    }
+
+    /// If the turn task has ended, abandons the unfinished pops, and runs turns on a temporary runtime until nothing depends on them.
+    fn finish_pops_after_exit(self: &Arc<Self>) {
+        let Some(&deadline) = self.exit_deadline.get() else { return };
+        let Ok(_guard) = self.exit_lock.lock() else { return };
+        if !self.core.lock().is_ok_and(|core| core.has_undecided_pop()) {
+            return;
+        }
+        let run_turns = || {
+            let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+            self.update_core(|core, now| core.abandon_pops_and_connections(now));
+            runtime.block_on(async { _ = tokio::time::timeout_at(deadline, self.run_turns(|| true)).await });
+            runtime.shutdown_background();
+            io::Result::Ok(())
+        };
+        // The thread of a runtime cannot run another one. After a failure, the receipts keep the items.
+        std::thread::scope(|scope| {
+            _ = std::thread::Builder::new().spawn_scoped(scope, run_turns).map(|thread| thread.join())
+        });
+    }
+
+    async fn run_turns(self: &Arc<Self>, is_unused: impl Fn() -> bool) {
         let mut transport = TaskTransport { driver: self.clone(), connections: BTreeMap::new() };
         let mut timer = std::pin::pin!(tokio::time::sleep_until(self.origin));
-        while !self.is_unused.load(Ordering::SeqCst) || self.config.settings.fences.has_undelivered_items() {
+        while !is_unused() || self.lock_core().has_undecided_pop() {
             let deadline =
                 self.lock_core().finish_turn(self.read_clock(), &mut transport, &mut send_response);
             let deadline = self.origin + (deadline - Instant::ZERO);

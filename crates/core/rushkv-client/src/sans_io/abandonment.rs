@@ -4,7 +4,7 @@ use rushkv_resp::native;
 use rushkv_types::Instant;
 
 use super::calls::{CallIndex, Phase};
-use super::{CallResult, ClientCore, Request};
+use super::{CallResult, ClientCore, Request, ServerIndex};
 use crate::{CallError, Cause};
 
 /// Identifies a write for [`ClientCore::abandon_write`].
@@ -35,8 +35,9 @@ impl<Token> ClientCore<Token> {
         if let Some(index) = self.find_write(id) {
             let call = self.calls.get_call(index);
             let may_take_items =
-                call.pop_source.is_some() && (call.is_uncertain || matches!(call.phase, Phase::Sent(_)));
-            let guard = may_take_items.then(|| Box::new(self.block_slot(call.slot, &call.request, true)));
+                call.pop.is_some() && (call.is_uncertain || matches!(call.phase, Phase::Sent(_)));
+            let guard = may_take_items
+                .then(|| Box::new(self.block_slot(call.slot, &call.request, call.has_only_copy())));
             let call = self.calls.get_call_mut(index);
             call.guard = guard;
             call.is_abandoned = true;
@@ -69,8 +70,25 @@ impl<Token> ClientCore<Token> {
         }
     }
 
+    /// Abandons all unfinished pops, and replaces all connections. A driver calls it after it has lost its callers and its transport.
+    pub fn abandon_pops_and_connections(&mut self, now: Instant) {
+        for index in self.calls.iter_calls().collect::<Vec<_>>() {
+            let call = self.calls.get_call(index);
+            if call.pop.is_some() && !call.is_abandoned {
+                self.abandon_write(WriteId { index, submission_index: call.submission_index });
+            }
+        }
+        for server in 0..self.links.len() as ServerIndex {
+            self.handle_closed(
+                now,
+                self.links[server as usize].get_connection_id(server),
+                "its runtime has ended",
+            );
+        }
+    }
+
     /// Returns the write `id` unless it has finished.
-    pub(super) fn find_write(&self, WriteId { index, submission_index }: WriteId) -> Option<CallIndex> {
+    fn find_write(&self, WriteId { index, submission_index }: WriteId) -> Option<CallIndex> {
         let index = self.calls.find_call(self.calls.get_tag(index))?;
         (self.calls.get_call(index).submission_index == submission_index).then_some(index)
     }

@@ -4,7 +4,7 @@
 //! slab index with a generation that changes at each attempt, which invalidates late replies and leftover
 //! queue entries without a search.
 
-use rushkv_commands::PopSource;
+use rushkv_commands::{Pop, encode_pop_with_receipt};
 use rushkv_resp::native::{Batch, Envelope, ReadMode, Tag};
 use rushkv_types::{Duration, Epoch, Instant, Slot, Version};
 
@@ -76,7 +76,7 @@ pub(super) struct CallState {
     /// The call is the fence of an uncertain write.
     pub is_fence: bool,
     /// Present for a pop whose items must not be lost.
-    pub pop_source: Option<PopSource>,
+    pub pop: Option<Pop>,
     /// Delays the new calls of the slot while an abandoned pop or a return is unfinished.
     pub guard: Option<Box<FenceGuard>>,
     pub phase: Phase,
@@ -107,6 +107,11 @@ impl CallState {
     #[inline]
     pub fn needs_hedge(&self) -> bool {
         !self.needs_primary && self.hedge.is_none() && matches!(self.phase, Phase::Sent(_) | Phase::Queued)
+    }
+
+    /// Returns whether this is a pop whose reply has the only copy of its items.
+    pub fn has_only_copy(&self) -> bool {
+        self.pop.is_some_and(|pop| !pop.has_receipt)
     }
 
     /// Returns the sort key in a server's queue. Small calls do not wait for a backlog of large ones, and cannot
@@ -234,6 +239,7 @@ impl<Token> CallTable<Token> {
             deadline,
             submission_index: self.submission_count - passed_count as u64,
             flow_id: request.flow.map(|flow| flow.id),
+            pop: request.pop_source.map(|source| Pop { source, has_receipt: false }),
             ..CallState::default()
         };
         self.submission_count += 1;
@@ -247,6 +253,14 @@ impl<Token> CallTable<Token> {
             self.unchecked = index;
         }
         index
+    }
+
+    /// Makes the unsent pop `index` write a receipt.
+    pub fn request_receipt(&mut self, index: CallIndex) {
+        let call = &mut self.entries[index as usize].call;
+        let request = encode_pop_with_receipt(&call.request);
+        self.request_bytes = self.request_bytes - call.request.len() + request.len();
+        (call.request, call.pop) = (request, call.pop.map(|pop| Pop { has_receipt: true, ..pop }));
     }
 
     /// Adds a read that finishes with the one at `index`.

@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use rushkv_commands::PopSource;
+use rushkv_commands::Pop;
 use rushkv_resp::encode_request;
 use rushkv_resp::native::Envelope;
 use rushkv_types::{Instant, PartitionId, Slot, get_slot_range};
@@ -22,8 +22,8 @@ const PARTITION_COMMAND_BYTES: usize = 32;
 /// The fences of one client.
 #[derive(Default)]
 pub(super) struct Fences {
-    /// The fences without a reply, by the sequence of their envelope, each with the source if its write is a pop.
-    unanswered: BTreeMap<u64, (FenceGuard, Option<PopSource>)>,
+    /// The fences without a reply, by the sequence of their envelope, each with its write if that is a pop.
+    unanswered: BTreeMap<u64, (FenceGuard, Option<Pop>)>,
     /// Those of them that need a call.
     unsent: Vec<Envelope>,
     /// The fences with a reply. They last while a batch that names a predecessor is unfinished in their slot.
@@ -35,6 +35,10 @@ pub(super) struct Fences {
 }
 
 impl Fences {
+    pub fn has_unanswered_pop(&self) -> bool {
+        self.unanswered.values().any(|(_, pop)| pop.is_some())
+    }
+
     pub fn has_unreleased_fence(&self) -> bool {
         !self.answered.is_empty()
     }
@@ -89,7 +93,7 @@ impl<Token> ClientCore<Token> {
     /// Starts the fence of the uncertain write `index`, which takes over its session slot.
     pub(super) fn add_fence(&mut self, index: CallIndex) {
         let call = self.calls.get_call(index);
-        let fence = (self.block_slot(call.slot, &call.request, call.pop_source.is_some()), call.pop_source);
+        let fence = (self.block_slot(call.slot, &call.request, call.has_only_copy()), call.pop);
         let envelope = self.calls.get_call_mut(index).envelope.take().expect("a sent write has an envelope");
         self.fences.unanswered.insert(envelope.sequence, fence);
         self.fences.unsent.push(envelope);
@@ -101,9 +105,9 @@ impl<Token> ClientCore<Token> {
         let has_timed_out = matches!(result, Err(CallError::Uncertain(Cause::TimedOut(_))));
         if has_timed_out {
             self.fences.unsent.push(envelope);
-        } else if let Some((guard, pop_source)) = self.fences.unanswered.remove(&envelope.sequence) {
+        } else if let Some((guard, pop)) = self.fences.unanswered.remove(&envelope.sequence) {
             // If the write was executed, this is its reply.
-            self.return_popped_items(pop_source, result);
+            self.return_popped_items(pop, result);
             self.fences.answered.push(guard);
         }
         self.fences.has_new_answer |= !has_timed_out;

@@ -55,12 +55,13 @@ mod typical_latency;
 mod window;
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BinaryHeap};
+use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
 
+use rushkv_commands::PopSource;
 use rushkv_resp::native::{self, Batch, Call, Envelope, ReadMode, Tag, Watches};
 use rushkv_types::driver::ConnectionId;
 use rushkv_types::{
-    Address, Duration, Epoch, FeatureVersion, Instant, Random, Slot, WallTime, get_partition,
+    Address, Duration, Epoch, FeatureVersion, Instant, Random, Slot, Version, WallTime, get_partition,
 };
 
 pub use self::abandonment::WriteId;
@@ -131,6 +132,9 @@ pub struct Request<'a> {
     pub watch_version: Option<u64>,
     /// Present if `commands` are a batch.
     pub batch: Option<Batch>,
+    /// Present for a transaction of one blocking pop whose items must not be lost. They are returned if it is abandoned or ends as
+    /// uncertain. Otherwise the caller must call [`ClientCore::take_receipt`].
+    pub pop_source: Option<PopSource>,
     /// RESP arrays, with `MULTI` and `EXEC` only in a batch.
     pub commands: &'a [u8],
 }
@@ -249,6 +253,8 @@ pub struct ClientCore<Token> {
     abandoned_calls: Vec<Tag>,
     fences: Fences,
     unsent_returns: Vec<UnsentReturn>,
+    /// The slot and the version of each finished pop with a receipt, until its caller takes that.
+    open_receipts: BTreeSet<(Slot, Version)>,
     reply_timeouts: ReplyTimeouts,
     /// Whether a route changed or a connection was lost since calls were last checked against both.
     needs_reroute: bool,
@@ -294,6 +300,7 @@ impl<Token> ClientCore<Token> {
             abandoned_calls: Vec::new(),
             fences: Fences::default(),
             unsent_returns: Vec::new(),
+            open_receipts: BTreeSet::new(),
             reply_timeouts: ReplyTimeouts::default(),
             needs_reroute: false,
             next_tick_at: Instant::ZERO,
@@ -458,6 +465,11 @@ impl<Token> ClientCore<Token> {
             call.phase = Phase::Unrouted;
             return;
         };
+        // The feature version has arrived before the first route.
+        let needs_receipt = call.pop.is_some()
+            && call.is_transaction
+            && call.envelope.is_none()
+            && self.feature_version >= FeatureVersion::V2;
         if call.is_write && call.envelope.is_none() {
             self.last_sequence += 1;
             call.envelope = Some(Envelope {
@@ -470,6 +482,9 @@ impl<Token> ClientCore<Token> {
         let server = partition.server;
         (call.phase, call.server, call.route_epoch) = (Phase::Queued, server, partition.epoch);
         let (link, queue_position) = (&mut self.links[server as usize], call.get_queue_position());
+        if needs_receipt {
+            self.calls.request_receipt(index);
+        }
         if link.queue.is_empty() && link.can_send() {
             self.encode_call(index);
         } else {
@@ -500,7 +515,7 @@ impl<Token> ClientCore<Token> {
         let link = &self.links[server as usize];
         (call.phase, call.flush_count) = (Phase::Sent(link.generation), link.flush_count);
         // A blocked pop is no sign of a failure.
-        if read_mode == ReadMode::Primary && call.pop_source.is_none() {
+        if read_mode == ReadMode::Primary && call.pop.is_none() {
             let partition = get_partition(call.slot, self.partitions.len() as u32);
             self.hint_schedule.record_call(server, partition.to_index());
         }
@@ -595,8 +610,8 @@ impl<Token> ClientCore<Token> {
         complete: &mut impl FnMut(Token, CallResult<'_>),
     ) {
         let call = self.calls.get_call(index);
-        if call.is_abandoned && self.return_popped_items(call.pop_source, &result) {
-            result = Err(CallError::Uncertain(Cause::Abandoned));
+        if call.pop.is_some() {
+            result = self.finish_pop(index, result);
         } else if self.calls.is_return(index) {
             self.finish_return(index, &result);
         }

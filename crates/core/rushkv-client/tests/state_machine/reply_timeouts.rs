@@ -104,12 +104,13 @@ fn items_of_an_uncertain_pop_are_returned_once_if_its_fence_shows_that_it_was_ex
         encode_request(&mut commands, &["MGET", "{a}:key", "{a}:value"]);
         cluster.partitions[partition].store.version = Version(100);
         let batch = Some(Batch { max_reply_bytes: 1_000, predecessor: None });
-        let request = Request { slot, is_write: true, batch, commands: &commands, ..Request::default() };
+        let pop_source = Some(PopSource::ListHead);
+        let request =
+            Request { slot, is_write: true, batch, pop_source, commands: &commands, ..Request::default() };
         let (server, pop) = (&mut cluster.servers[partition], cluster.results.len());
         (server.loses_output, server.is_frozen) = (is_executed, !is_executed);
         cluster.results.push(None);
-        let id = cluster.client.submit_abandonable_call(cluster.now, request, pop).unwrap().unwrap();
-        cluster.client.mark_pop(id, PopSource::ListHead);
+        cluster.client.submit_abandonable_call(cluster.now, request, pop).unwrap();
         cluster.advance_time(REPLY_TIMEOUT_MS + 100);
         assert!(matches!(cluster.results[pop], Some(Err(CallError::Uncertain(_)))));
         cluster.move_primary(partition, (partition + 1) % 6);
@@ -148,12 +149,13 @@ fn items_of_an_abandoned_pop_become_a_dead_letter_until_the_upgrade_is_finalized
         encode_request(&mut commands, &["MGET", "{a}:key", "{a}:value"]);
         cluster.partitions[partition].store.version = Version(100);
         let batch = Some(Batch { max_reply_bytes: 1_000, predecessor: None });
-        let request = Request { slot, is_write: true, batch, commands: &commands, ..Request::default() };
+        let pop_source = Some(PopSource::ListHead);
+        let request =
+            Request { slot, is_write: true, batch, pop_source, commands: &commands, ..Request::default() };
         let pop = cluster.results.len();
         cluster.results.push(None);
         cluster.servers[partition].is_frozen = true;
         let id = cluster.client.submit_abandonable_call(cluster.now, request, pop).unwrap().unwrap();
-        cluster.client.mark_pop(id, PopSource::ListHead);
         cluster.advance_time(2);
         cluster.client.abandon_write(id);
         cluster.servers[partition].is_frozen = false;

@@ -97,6 +97,7 @@ impl<'a> Command<'a> {
     /// Returns false for a write that never ends the wait of a blocked command, although it changes its key.
     pub fn may_unblock(&self) -> bool {
         self.is_write()
+            && !self.changes_only_receipt()
             && !matches!(self.spec.name, "xack" | "xreadgroup" | "xclaim" | "xautoclaim" | "xdel" | "xtrim")
     }
 }

@@ -98,7 +98,7 @@ pub(crate) fn execute_restore(context: &mut Context<'_>, arguments: &[&[u8]]) ->
     let mut value = decode_value(context.view, payload)?;
     let (object_type, member_count) = prepare_value(&mut value)?;
     context.view.charge_work(member_count as u64)?;
-    context.delete_key(key, previous_header)?;
+    context.replace_key(key, previous_header)?;
     let header = Header {
         object_type,
         expires_at,

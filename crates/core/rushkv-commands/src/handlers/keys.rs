@@ -84,7 +84,7 @@ fn rename_key(
     let header = context.get_header(source)?.ok_or("ERR no such key")?;
     let is_copied = copy_key(context, (source, header), destination, may_replace)?;
     if is_copied {
-        context.delete_key(source, Some(header))?;
+        context.replace_key(source, Some(header))?;
     }
     Ok(is_copied)
 }
@@ -98,7 +98,7 @@ fn copy_key(
 ) -> Result<bool> {
     match context.get_header(destination)? {
         Some(_) if !may_replace || source == destination => return Ok(false),
-        replaced_header => context.delete_key(destination, replaced_header)?,
+        replaced_header => context.replace_key(destination, replaced_header)?,
     }
     let destination = Key::from_user(destination);
     let scan = ElementScan {

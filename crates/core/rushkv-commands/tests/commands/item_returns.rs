@@ -34,10 +34,8 @@ fn deletion_or_expiry_cancels_the_return() {
     for writes in [
         &["RPUSH q a", "POP", "DEL q q"][..],
         &["RPUSH q a", "POP", "EVAL redis.call('UNLINK',KEYS[1]) 1 q"],
-        &["RPUSH q a b", "POP", "RENAME q other"],
         &["RPUSH q a b", "POP", "PEXPIRE q 0"],
         &["RPUSH q a b", "POP", "SET q value PX 5", "+5"],
-        &["RPUSH q a", "POP", "ZUNIONSTORE q 1 other"],
         &["RPUSH q a", "PEXPIRE q 5", "POP", "+5"],
         &["RPUSH q a b", "POP", "PEXPIRE q 5", "+5"],
         &["RPUSH q a", "POP", "DEL q", "RPUSH q b", "BLPOP q 0"],
@@ -45,6 +43,21 @@ fn deletion_or_expiry_cancels_the_return() {
         &["RPUSH q a", "PEXPIRE q 5", "POP", "+5", "RPUSH q b", "PEXPIRE q 50", "LPOP q"],
     ] {
         assert_eq!(describe_list_after_return(writes), "*0 :-2", "{writes:?}");
+    }
+}
+
+/// The error makes the process that has the item store a dead letter.
+#[test]
+fn return_fails_after_its_key_is_replaced_or_renamed() {
+    for write in ["RENAME {q} {q}2", "RENAME {q}2 {q}", "COPY {q}2 {q} REPLACE", "ZUNIONSTORE {q} 1 {q}3"] {
+        let mut partition = Partition::default();
+        for line in ["RPUSH {q} a b", "BLPOP {q} 0", "RPUSH {q}2 c", write] {
+            assert!(!partition.run_line(line).starts_with('-'), "{line}");
+        }
+        assert!(
+            partition.run_line("RKV.RETURN {q} 2 LPUSH {q} a").starts_with("-ERR the pop with version 2"),
+            "{write}"
+        );
     }
 }
 

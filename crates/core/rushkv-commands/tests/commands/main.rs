@@ -14,6 +14,7 @@ mod limits;
 mod lists;
 mod once_records;
 mod partition;
+mod pop_receipts;
 mod random_key;
 mod refusals;
 mod script_functions;

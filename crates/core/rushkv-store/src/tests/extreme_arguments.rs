@@ -20,6 +20,7 @@ const KEYS: &str = "s1 s2 s3 h1 h2 t1 t2 t3 z1 z2 z3 l1 l2 l3 x1 x2 names mixed"
 /// The commands for which the generator has no template. `$payload` is the reply of the last `DUMP`.
 const FURTHER_COMMANDS: &str = "DUMP z1, DUMP l1, RESTORE mixed 0 $payload REPLACE IDLETIME 1, MEMORY USAGE z1 SAMPLES 1, \
     RKV.ADVANCE z1, RKV.RETURN l1 9007199254740993 LPUSH l1 a, RKV.RETURN z1 9007199254740993 ZADD z1 NX 1 a, \
+    RKV.POP l1 WITHRECEIPT BLPOP l1 0, RKV.CONFIRM l1 1, RKV.ABANDON l1 1, RKV.RELEASE l1 1 LPUSH l1 a, \
     RKV.VERSION z1, RKV.VERSION mixed WATCH, RKV.IFVERSION mixed 0 LRANGE l1 0 1, RKV.ONCE z1 1 ZPOPMIN z1 1, \
     DUMP x1, RKV.XAWAIT GROUP g1 c1 STREAMS x1 >, RKV.XLASTID x1 g1, RKV.XRESTORE x1 g1 GROUP 1 1, \
     RKV.XRESTORE x1 g1 CONSUMER c1 1 1, RKV.XRESTORE x1 g1 PENDING c1 1 1 1, XADD x1 MAXLEN ~ 1 LIMIT 1 * a 1, \
