@@ -129,7 +129,7 @@ pub enum Event<'a> {
     /// A connection that refused bytes in [`Host::write_client`] accepts more.
     ClientWritable(ConnectionId),
     /// The end of a client's input, or a reset, has arrived, possibly behind unread bytes. This precedes the bytes that arrive
-    /// later on other connections, and it may precede [`Self::ClientConnected`].
+    /// later on other connections, except for [`Host::get_accept_backlog_start`]. It may precede [`Self::ClientConnected`].
     ClientInputEnding(ConnectionId),
     /// A client has shut down its sending side, or closed its socket. The connection stays open for output.
     ClientInputEnded(ConnectionId),
@@ -202,6 +202,12 @@ pub trait Host {
     /// show that the sockets are empty.
     fn has_pending_input(&self) -> bool {
         false
+    }
+
+    /// While connections wait to be accepted, returns a time from which delivered bytes may have arrived after the end of their
+    /// input. The [`Event::ClientInputEnding`] of such a connection precedes its [`Event::ClientConnected`].
+    fn get_accept_backlog_start(&self) -> Option<Instant> {
+        None
     }
 
     /// Returns whether the client's kernel has not acknowledged all bytes written to `connection`. An exit can destroy those.

@@ -8,7 +8,7 @@ use rushkv_store::{PayloadSource, Store, StoreEvent, UnappliedEntries, apply_pay
 use rushkv_types::driver::{ConnectionId, Event, Host, JobOutput, Node};
 use rushkv_types::frame::{FrameKind, split_frame};
 use rushkv_types::storage::{Storage, StorageResult};
-use rushkv_types::{Duration, Instant, PartitionId, Random, TurnShare};
+use rushkv_types::{Duration, Instant, PartitionId, Random, TurnShare, get_slot_range};
 
 use crate::admin::exports::{ExportCompletion, Exports};
 use crate::admin::hot_keys::HotKeySampler;
@@ -331,6 +331,8 @@ impl Server {
                 self.waiting.wake_partition(partition);
             }
             Notification::Promoted(entries @ CommittedEntries { partition, .. }) => {
+                let slots = get_slot_range(partition, self.replicator.get_map().get_partition_count());
+                self.superseded_writes.record_promotion(slots, self.now);
                 self.store.promote_partition(host, partition, create_unapplied_entries(entries));
                 if self.promoted_partitions.is_empty() {
                     self.first_promoted_at = self.now;
@@ -497,7 +499,7 @@ impl Server {
         }
         self.next_sweep = self.now + SWEEP_INTERVAL;
         self.clients.expire_reset_connections(self.now);
-        self.superseded_writes.retain_connections(|id| self.clients.get_connection(id).is_some());
+        self.superseded_writes.retain_connections(host, |id| self.clients.get_connection(id).is_some());
         self.advance_reply_timeouts();
         self.wake_clock_checks();
         self.recall_stalled_reads(host);
@@ -577,7 +579,7 @@ impl Node for Server {
                         (false, Some(self.arrival_clock.adjust_time(self.now)));
                 }
             }
-            Event::ClientInputEnding(id) => self.superseded_writes.record_input_end(id, self.now),
+            Event::ClientInputEnding(id) => self.record_input_end(host, id),
             Event::ClientInputEnded(id) => self.handle_input_end(host, id),
             Event::ClientClosed(id) => {
                 self.clients.reset_connection(id, self.now + self.settings.late_write_timeout)

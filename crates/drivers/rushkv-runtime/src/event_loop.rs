@@ -201,6 +201,10 @@ impl Host for RuntimeHost {
         self.clients.has_pending_input()
     }
 
+    fn get_accept_backlog_start(&self) -> Option<Instant> {
+        self.clients.listeners.iter().filter_map(Listener::get_backlog_start).min()
+    }
+
     fn set_client_paused(&mut self, connection: ConnectionId, is_paused: bool) {
         self.clients.set_client_paused(connection, is_paused);
     }
@@ -329,7 +333,7 @@ impl Driver {
             let start_time = read_clock();
             self.handle_messages(node, describe_node);
             self.serve_peers(node, start_time);
-            let client_duration = self.serve_clients(node);
+            let client_duration = self.serve_clients(node)?;
             if client_duration >= MIN_REPOLL_DURATION {
                 self.poll_sockets(Some(Duration::ZERO))?;
                 self.serve_peers(node, read_clock());
@@ -381,7 +385,18 @@ impl Driver {
     }
 
     /// Records the readiness of all sockets.
-    fn poll_sockets(&mut self, mut timeout: Option<Duration>) -> io::Result<()> {
+    fn poll_sockets(&mut self, timeout: Option<Duration>) -> io::Result<()> {
+        let mut event_count = self.poll_events(timeout)?;
+        for _ in 0..self.host.clients.get_connection_count().div_ceil(MAX_POLL_EVENTS) {
+            if event_count == MAX_POLL_EVENTS {
+                event_count = self.poll_events(Some(Duration::ZERO))?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Records up to [`MAX_POLL_EVENTS`] events, and returns their number.
+    fn poll_events(&mut self, mut timeout: Option<Duration>) -> io::Result<usize> {
         let RuntimeHost { peers, clients, .. } = &mut self.host;
         // A process that resumes after SIGSTOP gets EINTR. It must see what arrived before its timers run.
         while let Err(error) = self.poll.poll(&mut self.events, timeout) {
@@ -401,7 +416,7 @@ impl Driver {
                 Source::Client(id) => clients.record_event(id, event),
             }
         }
-        Ok(())
+        Ok(self.events.iter().count())
     }
 
     fn handle_messages<N: Node + 'static>(&mut self, node: &mut N, describe_node: fn(&mut N, &mut Report)) {
@@ -441,6 +456,7 @@ impl Driver {
     }
 
     fn serve_peers(&mut self, node: &mut impl Node, now: Instant) {
+        self.report_input_ends(node);
         let host = &mut self.host;
         host.peers.accept_connections();
         for _ in 0..host.peers.get_ready_count() {
@@ -455,19 +471,40 @@ impl Driver {
         }
     }
 
-    /// Accepts and reads clients within the turn's budget, and returns the duration of the reads.
-    fn serve_clients(&mut self, node: &mut impl Node) -> Duration {
-        let (host, factor) = (&mut self.host, self.client_share.get_factor());
-        host.clients.run_timers(read_clock());
-        for _ in 0..CLIENT_ACCEPTS_PER_TURN {
-            let Some((id, address)) = host.clients.accept_client(&mut host.counters) else { break };
-            node.handle_event(host, Event::ClientConnected(id, &address));
+    fn report_input_ends(&mut self, node: &mut impl Node) {
+        while let Some(id) = self.host.clients.take_input_end() {
+            node.handle_event(&mut self.host, Event::ClientInputEnding(id));
         }
+    }
+
+    /// Reports the input ends and the connections that the latest poll has shown. Accepts at most `accept_count`, and reduces that.
+    fn accept_clients(&mut self, node: &mut impl Node, accept_count: &mut usize) {
+        self.report_input_ends(node);
+        while *accept_count > 0
+            && let Some((id, address)) = self.host.clients.accept_client(&mut self.host.counters)
+        {
+            *accept_count -= 1;
+            self.report_input_ends(node);
+            node.handle_event(&mut self.host, Event::ClientConnected(id, &address));
+        }
+        self.host.clients.listeners.iter_mut().for_each(Listener::update_backlog);
+    }
+
+    /// Accepts and reads clients within the turn's budget, and returns the duration of the reads.
+    fn serve_clients(&mut self, node: &mut impl Node) -> io::Result<Duration> {
+        let (factor, mut accept_count) = (self.client_share.get_factor(), CLIENT_ACCEPTS_PER_TURN);
+        self.host.clients.run_timers(read_clock());
+        self.accept_clients(node, &mut accept_count);
         let start_time = read_clock();
         let (max_byte_count, max_duration) =
             (CLIENT_BYTES_PER_TURN * factor as usize, CLIENT_TIME_PER_TURN * factor);
         let (mut byte_count, mut duration) = (0, Duration::ZERO);
-        for _ in 0..host.clients.get_ready_count() {
+        for _ in 0..self.host.clients.get_ready_count() {
+            if self.host.clients.read_ahead(&mut self.client_buffers, max_byte_count - byte_count) {
+                self.poll_sockets(Some(Duration::ZERO))?;
+                self.accept_clients(node, &mut accept_count);
+            }
+            let host = &mut self.host;
             if let Some(event) = host.clients.poll_client(&mut self.client_buffers, &mut host.counters) {
                 if let Event::ClientData(_, bytes) = event {
                     byte_count += bytes.len();
@@ -479,6 +516,6 @@ impl Driver {
                 break;
             }
         }
-        duration
+        Ok(duration)
     }
 }

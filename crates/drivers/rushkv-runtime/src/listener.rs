@@ -10,7 +10,7 @@ use mio::{Interest, Registry, Token};
 use rushkv_types::{Duration, Instant};
 use socket2::{Domain, SockRef, Socket, Type};
 
-use crate::system::{read_clock, read_file_limit};
+use crate::system::{count_queued_connections, read_clock, read_file_limit};
 
 /// The reply to a client that is refused at the limit of connections or of open files.
 pub const CLIENT_LIMIT_REPLY: &[u8] = b"-ERR max number of clients reached\r\n";
@@ -126,6 +126,16 @@ impl DescriptorReserve {
     }
 }
 
+/// The connections that wait in the accept queue of a listener.
+#[derive(Clone, Copy)]
+struct Backlog {
+    /// No bytes that arrived after one of them were delivered before this time.
+    started_at: Instant,
+    /// Replaces `started_at` after `remaining_count` further accepts, so that a lasting backlog does not age.
+    sampled_at: Instant,
+    remaining_count: u32,
+}
+
 pub(crate) struct Listener {
     socket: TcpListener,
     reserve: DescriptorReserve,
@@ -134,6 +144,7 @@ pub(crate) struct Listener {
     pub ready_at: Instant,
     /// Whether a failure has been logged since the last accepted connection.
     is_failing: bool,
+    backlog: Option<Backlog>,
 }
 
 impl Listener {
@@ -142,7 +153,26 @@ impl Listener {
         registry.register(&mut socket, source.into(), Interest::READABLE)?;
         let refusal_reply = if matches!(source, Source::ClientListener) { CLIENT_LIMIT_REPLY } else { b"" };
         let reserve = DescriptorReserve::new(&socket);
-        Ok(Self { socket, reserve, refusal_reply, ready_at: Instant::ZERO, is_failing: false })
+        Ok(Self { socket, reserve, refusal_reply, ready_at: Instant::ZERO, is_failing: false, backlog: None })
+    }
+
+    /// Records whether connections remain in the accept queue. It must run between a poll and the delivery of client bytes.
+    pub fn update_backlog(&mut self) {
+        if self.ready_at == Instant::NEVER {
+            self.backlog = None;
+        } else if self.backlog.is_none_or(|backlog| backlog.remaining_count == 0) {
+            let sampled_at = read_clock();
+            self.backlog = Some(Backlog {
+                started_at: self.backlog.map_or(sampled_at, |backlog| backlog.sampled_at),
+                sampled_at,
+                remaining_count: count_queued_connections(&self.socket).unwrap_or(BACKLOG as u32),
+            });
+        }
+    }
+
+    /// See [`rushkv_types::driver::Host::get_accept_backlog_start`].
+    pub fn get_backlog_start(&self) -> Option<Instant> {
+        self.backlog.map(|backlog| backlog.started_at)
     }
 
     /// Returns a waiting connection. After `None`, it must be called again at `ready_at`, because the poll reports only
@@ -158,6 +188,9 @@ impl Listener {
         let error = match self.socket.accept() {
             Ok(connection) => {
                 self.is_failing = false;
+                if let Some(backlog) = &mut self.backlog {
+                    backlog.remaining_count = backlog.remaining_count.saturating_sub(1);
+                }
                 return Some(connection);
             }
             Err(error) if error.kind() == ErrorKind::ConnectionAborted => return None,

@@ -115,6 +115,19 @@ pub fn spawn_thread(name: &str, body: impl FnOnce() + Send + 'static) -> std::io
     std::thread::Builder::new().name(name.to_owned()).spawn(run_thread).map(drop)
 }
 
+/// Returns the number of connections in the accept queue of `listener`.
+pub(crate) fn count_queued_connections(listener: &impl AsRawFd) -> std::io::Result<u32> {
+    // SAFETY: Zero is valid for every field, and the call writes at most `size` bytes.
+    unsafe {
+        let (mut info, mut size) = (std::mem::zeroed::<libc::tcp_info>(), size_of::<libc::tcp_info>() as _);
+        let pointer = (&raw mut info).cast();
+        match libc::getsockopt(listener.as_raw_fd(), libc::IPPROTO_TCP, libc::TCP_INFO, pointer, &mut size) {
+            ..0 => Err(std::io::Error::last_os_error()),
+            _ => Ok(info.tcpi_unacked),
+        }
+    }
+}
+
 /// Returns the bytes that were written to `socket`, and that its peer has not acknowledged.
 pub(crate) fn count_unacknowledged_bytes(socket: &impl std::os::fd::AsRawFd) -> std::io::Result<usize> {
     let mut byte_count: libc::c_int = 0;

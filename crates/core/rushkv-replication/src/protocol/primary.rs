@@ -196,13 +196,19 @@ impl Primary {
         }
     }
 
-    /// Commits what is durable here and on every follower that commits wait for.
+    /// Returns the last version that is durable here and on every follower that commits wait for.
+    #[inline]
+    pub fn compute_synced_version(&self, state: &ReplicaState) -> Version {
+        let awaited = self.followers.iter().filter(|follower| follower.role != CommitRole::Learning);
+        awaited.fold(state.durable_version, |version, follower| {
+            version.min(follower.acknowledged.durable_version)
+        })
+    }
+
+    /// Commits the entries up to [`Self::compute_synced_version`].
     #[inline]
     pub fn advance_commit(&mut self, state: &mut ReplicaState, context: &mut Context) {
-        let awaited = self.followers.iter().filter(|follower| follower.role != CommitRole::Learning);
-        let version = awaited.fold(state.durable_version, |version, follower| {
-            version.min(follower.acknowledged.durable_version)
-        });
+        let version = self.compute_synced_version(state);
         if version <= state.commit_version {
             return;
         }

@@ -20,6 +20,15 @@ impl Replicator {
         Arrival { time, round: self.context.round }
     }
 
+    /// Returns whether this server is the primary of `partition`, and every member has dropped the entries that it lacks.
+    pub fn has_matching_logs(&self, partition: PartitionId) -> bool {
+        self.replicas.get(partition).is_some_and(|replica| {
+            (replica.as_primary()).is_some_and(|primary| {
+                primary.compute_synced_version(&replica.state) >= primary.first_version
+            })
+        })
+    }
+
     /// Decides what to do with a read that [`Self::get_route`] holds or redirects. `is_hedge` means that the client has
     /// found the primary late. The result holds for the backup's cache once all notifications have been processed.
     pub fn get_backup_route(

@@ -44,9 +44,17 @@ enum Message<'a> {
         command: &'a [u8],
     },
     /// The RESP reply to a request.
-    Reply { request_id: u64, reply: &'a [u8] },
+    Reply {
+        request_id: u64,
+        reply: &'a [u8],
+    },
     /// `token` stands for `position`, and is the result of the page at `used_cursor`.
-    Token { cluster: Option<ClusterId>, token: u64, position: u64, used_cursor: u64 },
+    Token {
+        cluster: Option<ClusterId>,
+        token: u64,
+        position: u64,
+        used_cursor: u64,
+    },
     /// A server of feature version 0 may drop this message, and its command then fails.
     Operation {
         cluster: Option<ClusterId>,
@@ -55,6 +63,20 @@ enum Message<'a> {
         partition: PartitionId,
         #[serde(borrow)]
         operation: PartitionOperation<'a>,
+    },
+    /// Asks whether the flush `request_id` may still start. See [`crate::forwarding::holds`]. It needs feature version 2.
+    Challenge {
+        request_id: u64,
+        reply_address: &'a str,
+        partition: PartitionId,
+        challenge: u64,
+        /// The time since the arrival of the latest write of the partition.
+        idle_duration: Duration,
+    },
+    ChallengeAnswer {
+        partition: PartitionId,
+        challenge: u64,
+        may_start: bool,
     },
 }
 
@@ -321,6 +343,14 @@ impl Server {
                     self.finish_forwarded_request(host, request_id, &request, reply);
                 }
             }
+            Ok(Message::Challenge { request_id, reply_address, partition, challenge, idle_duration }) => {
+                let may_start = self.may_flush_start(request_id, idle_duration);
+                let answer = Message::ChallengeAnswer { partition, challenge, may_start };
+                self.deliver_frame(host, reply_address, &encode_frame(FrameKind::KeyScan, &answer));
+            }
+            Ok(Message::ChallengeAnswer { partition, challenge, may_start }) => {
+                self.handle_challenge_answer((partition, None), challenge, may_start)
+            }
             Ok(Message::Token { cluster, token, position, used_cursor }) => {
                 if cluster == self.replicator.get_cluster() {
                     self.scan_cursors.release_cursor(used_cursor);
@@ -329,6 +359,31 @@ impl Server {
             }
             Err(_) => host.count_event("server_invalid_frame"),
         }
+    }
+
+    /// Sends `challenge` to the server that has requested the flush `request_id`.
+    pub(crate) fn challenge_flush(
+        &mut self,
+        host: &mut dyn Host,
+        request_id: u64,
+        partition: PartitionId,
+        challenge: u64,
+    ) {
+        let slots = rushkv_types::get_slot_range(partition, self.replicator.get_map().get_partition_count());
+        let idle_duration = self.superseded_writes.compute_idle_duration(slots, self.now);
+        let reply_address = &self.settings.replication.info.peer_address;
+        let message = Message::Challenge { request_id, reply_address, partition, challenge, idle_duration };
+        let address = self.forwarded_scans.reply_addresses[&request_id].clone();
+        self.deliver_frame(host, &address, &encode_frame(FrameKind::KeyScan, &message));
+    }
+
+    /// Returns whether the flush `request_id` has no reply, and its client cannot have closed and then written to a primary that
+    /// has executed no write for `idle_duration`.
+    fn may_flush_start(&self, request_id: u64, idle_duration: Duration) -> bool {
+        self.forwarded_scans.find_requester(request_id).is_some_and(|id| {
+            self.clients.get_connection(id).is_some_and(|connection| connection.task.is_some())
+                && !self.superseded_writes.is_forwarded_write_superseded(id, idle_duration, self.now)
+        })
     }
 
     /// Sends a new `token` to the servers that may execute the page at its `position`.

@@ -18,6 +18,7 @@
 //! See [`crate::compat::abandoned_pops`] and `journal/late-writes.md`.
 
 use std::ops::ControlFlow::{self, Break, Continue};
+use std::ops::Range;
 
 use rushkv_replication::ClockStop;
 use rushkv_types::driver::{ConnectionId, Host};
@@ -59,6 +60,8 @@ pub(crate) struct ArrivalClock {
     /// The latest clock reading, or between two turns the time at which the next one is due.
     due_at: Instant,
     freeze: Option<Freeze>,
+    /// From the start of the latest freeze to the last turn that has counted it.
+    latest_freeze: Range<Instant>,
     has_input_in_turn: bool,
 }
 
@@ -70,6 +73,7 @@ impl Default for ArrivalClock {
             readings: None,
             due_at: Instant::NEVER,
             freeze: None,
+            latest_freeze: Range::default(),
             has_input_in_turn: false,
         }
     }
@@ -130,12 +134,24 @@ impl ArrivalClock {
         self.freeze.map_or(self.adjust_time(now), |freeze| freeze.started_at)
     }
 
+    /// Returns for how long input has waited at `now`, if the driver has known of it since `known_at`.
+    fn estimate_age(&self, known_at: Instant, now: Instant) -> Duration {
+        let known_at = self.adjust_time(known_at);
+        let arrived_at = match self.freeze {
+            Some(freeze) => freeze.started_at,
+            None if self.latest_freeze.contains(&known_at) => self.latest_freeze.start,
+            None => known_at,
+        };
+        self.adjust_time(now) - arrived_at.min(known_at)
+    }
+
     /// Ends a turn at `now`, and returns the deadline of the next one, which is at most `deadline`.
     pub(crate) fn finish_turn(&mut self, now: Instant, deadline: Instant) -> Instant {
         self.record_reading(now);
         let adjusted_now = self.adjust_time(now);
         let has_input = std::mem::take(&mut self.has_input_in_turn);
         self.freeze.take_if(|freeze| {
+            self.latest_freeze = freeze.started_at..adjusted_now;
             freeze.turn_count += 1;
             // The first turn may have polled its sockets before the freeze.
             let is_drained = freeze.turn_count > 1 && !has_input;
@@ -175,7 +191,8 @@ impl Server {
                 late_at: Instant::NEVER,
             };
         }
-        let remaining_duration = self.settings.late_write_timeout.saturating_sub(self.input_age);
+        let remaining_duration =
+            self.settings.late_write_timeout.saturating_sub(self.get_input_age(origin.connection));
         let deadline = self.arrival_clock.adjust_time(self.now) + remaining_duration;
         let can_block = operation == Operation::Command && commands[0].get_blocking_condition().is_some();
         let (reset_deadline, late_at) = match can_block || is_native {
@@ -187,8 +204,24 @@ impl Server {
 
     /// Returns whether the command that is being parsed is late, and the input of the connection `id` has ended or may have.
     pub(crate) fn is_command_abandoned(&self, id: ConnectionId) -> bool {
-        self.input_age >= self.settings.late_write_timeout
-            && (self.arrival_clock.freeze.is_some() || self.clients.has_input_ended(id))
+        self.get_input_age(id) >= self.settings.late_write_timeout
+            && (self.arrival_clock.freeze.is_some()
+                || self.clients.has_input_ended(id)
+                || self.superseded_writes.find_end_time(id).is_some())
+    }
+
+    /// Returns the age of the request of the connection `id` that is being parsed. It is at least that of the end of its input.
+    #[inline]
+    fn get_input_age(&self, id: ConnectionId) -> Duration {
+        self.input_age.max(self.superseded_writes.get_end_age(id))
+    }
+
+    /// Records that the end of the input of the connection `id` has arrived, possibly while that waited to be accepted.
+    pub(crate) fn record_input_end(&mut self, host: &dyn Host, id: ConnectionId) {
+        let backlog_start =
+            host.get_accept_backlog_start().filter(|_| self.clients.get_connection(id).is_none());
+        let age = self.arrival_clock.estimate_age(backlog_start.unwrap_or(self.now), self.now);
+        self.superseded_writes.record_input_end(id, backlog_start, age, self.now);
     }
 
     /// Returns whether the request of `origin` must get no error that clients retry by themselves.
@@ -230,7 +263,9 @@ impl Server {
             let reason = "was not reached within --reply-timeout";
             self.refuse_request(host, header.origin, header.partition, reason);
             Break(None)
-        } else if connection.has_input_ended {
+        } else if connection.has_input_ended
+            || self.superseded_writes.find_end_time(header.origin.connection).is_some()
+        {
             host.count_event("server_abandoned_write_refused");
             self.refuse_request(
                 host,
@@ -252,10 +287,14 @@ impl Server {
     #[inline]
     pub(crate) fn refuse_abandoned_write(&mut self, host: &mut dyn Host, request: &Request<'_>) -> bool {
         let RequestHeader { origin, partition, .. } = request.header;
-        if !origin.is_ordered() || request.header.has_long_work() {
+        if request.header.has_long_work() {
             return false;
         }
-        let reason = if self.superseded_writes.is_superseded(request) {
+        let reason = if self.is_flush_dropped(&request.header) {
+            "has no confirmation that the client still expects the flush"
+        } else if !origin.is_ordered() {
+            return false;
+        } else if self.superseded_writes.is_superseded(request) {
             "has executed a later write of the key since the input ended"
         } else if self
             .clients

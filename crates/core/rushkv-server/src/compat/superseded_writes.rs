@@ -1,32 +1,68 @@
 //! The write of a client that has ended its input never follows a later write of its hash key.
 //!
 //! The client may have given up and written the key again, on another connection. The driver reports the end of an input before
-//! any bytes that arrive later. So the rule uses only the order of events, and also holds when all clocks have stopped.
+//! any bytes that arrive later, or else states since when it may have failed to. So the rule uses only the order of events, and also
+//! holds when all clocks have stopped. For a forwarded write, the primary states how long its slots have had no write, and the server
+//! that has the connection compares that with the age of the end.
 
 use std::collections::BTreeMap;
 use std::hash::BuildHasher;
+use std::ops::Range;
 
 use foldhash::fast::FixedState;
-use rushkv_types::driver::ConnectionId;
-use rushkv_types::{Duration, Instant, get_hash_key};
+use rushkv_types::driver::{ConnectionId, Host};
+use rushkv_types::{Duration, Instant, SLOT_COUNT, Slot, get_hash_key};
 
-use crate::executor::request::{Operation, Request};
+use crate::executor::request::{Destination, Operation, Request, RequestHeader};
+use crate::forwarding::tunnel::is_tunnel;
 
 /// From this many recorded hash keys on, all writes of the ended connections count as superseded.
 const MAX_KEY_COUNT: usize = 1 << 18;
 const ORDER_STEP: Duration = Duration::from_nanos(1);
 
+/// The end of the input of one connection.
+#[derive(Clone, Copy)]
+struct InputEnd {
+    /// No two ends have the same time.
+    reported_at: Instant,
+    /// Precedes `reported_at` if the connection has waited in an accept backlog.
+    earliest_at: Instant,
+    /// The estimated time from its arrival to `reported_at`.
+    age: Duration,
+}
+
+/// The latest arrivals of executed writes.
+#[derive(Clone, Copy, Default)]
+struct Arrivals {
+    open_at: Instant,
+    /// That of a connection whose input has ended. Those count in the order of their reports, so that a backlog of clients
+    /// that send and close refuses none.
+    ended_at: Instant,
+}
+
+impl Arrivals {
+    fn merge_from(&mut self, other: Self) {
+        (self.open_at, self.ended_at) = (self.open_at.max(other.open_at), self.ended_at.max(other.ended_at));
+    }
+
+    fn follows_end(self, end: &InputEnd) -> bool {
+        self.open_at >= end.earliest_at || self.ended_at >= end.reported_at
+    }
+}
+
 /// The order between the ends of inputs and the arrivals of writes. Its times are only compared.
 #[derive(Default)]
 pub(crate) struct SupersededWrites {
-    /// The connections whose input has ended and that may have unexecuted writes. No two have the same time.
-    end_times: BTreeMap<ConnectionId, Instant>,
+    /// The connections whose input has ended and that may have unexecuted writes.
+    input_ends: BTreeMap<ConnectionId, InputEnd>,
     latest_end_at: Instant,
-    /// By the hash of a hash key, the latest arrival of a write that has executed while `end_times` had entries.
-    key_arrivals: BTreeMap<u64, Instant>,
+    /// By the hash of a hash key, the writes that have executed while [`Self::is_recording`] was true.
+    key_arrivals: BTreeMap<u64, Arrivals>,
     /// The same for a write of any key, and for a write of all keys.
-    any_arrival: Instant,
-    flush_arrival: Instant,
+    any_arrivals: Arrivals,
+    flush_arrivals: Arrivals,
+    /// For each slot, the latest arrival of a write that is no flush, or else the promotion. Empty until the first promotion.
+    slot_arrivals: Vec<Instant>,
 }
 
 fn iter_key_hashes<'a>(request: &Request<'a>) -> impl Iterator<Item = u64> + use<'a> {
@@ -35,58 +71,134 @@ fn iter_key_hashes<'a>(request: &Request<'a>) -> impl Iterator<Item = u64> + use
 }
 
 impl SupersededWrites {
-    pub(crate) fn record_input_end(&mut self, id: ConnectionId, now: Instant) {
-        self.latest_end_at = now.max(self.latest_end_at + ORDER_STEP);
-        self.end_times.insert(id, self.latest_end_at);
+    /// `backlog_start` is [`Host::get_accept_backlog_start`] if the connection `id` has just been accepted.
+    pub(crate) fn record_input_end(
+        &mut self,
+        id: ConnectionId,
+        backlog_start: Option<Instant>,
+        age: Duration,
+        now: Instant,
+    ) {
+        let reported_at = now.max(self.latest_end_at + ORDER_STEP);
+        self.latest_end_at = reported_at;
+        let earliest_at = backlog_start.unwrap_or(reported_at);
+        self.input_ends.insert(id, InputEnd { reported_at, earliest_at, age });
     }
 
     #[inline]
     pub(crate) fn has_ended_input(&self) -> bool {
-        !self.end_times.is_empty()
+        !self.input_ends.is_empty()
+    }
+
+    #[inline]
+    fn is_recording(&self, host: &dyn Host) -> bool {
+        self.has_ended_input() || host.get_accept_backlog_start().is_some()
     }
 
     pub(crate) fn find_end_time(&self, id: ConnectionId) -> Option<Instant> {
-        self.end_times.get(&id).copied()
+        self.input_ends.get(&id).map(|end| end.reported_at)
+    }
+
+    /// Returns for how long the end of the input of the connection `id` had waited at its report, or zero without an end.
+    #[inline]
+    pub(crate) fn get_end_age(&self, id: ConnectionId) -> Duration {
+        self.input_ends.get(&id).map_or(Duration::ZERO, |end| end.age)
     }
 
     /// Forgets the connections for which `has_requests` is false.
-    pub(crate) fn retain_connections(&mut self, has_requests: impl Fn(ConnectionId) -> bool) {
-        self.end_times.retain(|&id, _| has_requests(id));
-        if self.end_times.is_empty() {
+    pub(crate) fn retain_connections(
+        &mut self,
+        host: &dyn Host,
+        has_requests: impl Fn(ConnectionId) -> bool,
+    ) {
+        self.input_ends.retain(|&id, _| has_requests(id));
+        if !self.is_recording(host) {
             self.key_arrivals.clear();
         }
     }
 
-    /// Records that the write `request` has executed, even if it has changed nothing.
+    /// Records the arrival of a write that is no flush in its slot. A forwarded one counts only once it has executed.
     #[inline]
-    pub(crate) fn record_write(&mut self, request: &Request<'_>) {
-        if self.end_times.is_empty() {
-            return;
+    pub(crate) fn record_attempt(&mut self, header: &RequestHeader) {
+        if header.operation != Operation::Clear && !is_tunnel(header.origin.connection) {
+            self.record_slot_arrival(header.slot, self.compute_arrivals(header, header.received_at));
         }
-        let mut arrival = request.header.received_at;
-        if let Some(end_time) = self.end_times.get(&request.header.origin.connection) {
-            arrival = arrival.min(Instant(end_time.0 - 1));
+    }
+
+    #[inline]
+    fn record_slot_arrival(&mut self, slot: Slot, arrivals: Arrivals) {
+        if let Some(time) = self.slot_arrivals.get_mut(usize::from(slot)) {
+            *time = arrivals.open_at.max(arrivals.ended_at).max(*time);
         }
-        self.any_arrival = self.any_arrival.max(arrival);
-        for hash in iter_key_hashes(request) {
-            let latest_arrival = self.key_arrivals.entry(hash).or_default();
-            *latest_arrival = arrival.max(*latest_arrival);
+    }
+
+    #[inline]
+    fn compute_arrivals(
+        &self,
+        &RequestHeader { origin, received_at, .. }: &RequestHeader,
+        now: Instant,
+    ) -> Arrivals {
+        // The driver does not order frames and ends. A poll has preceded the answer to the challenge of a forwarded write.
+        let is_forwarded = is_tunnel(origin.connection) || matches!(origin.destination, Destination::Peer(_));
+        match self.input_ends.get(&origin.connection) {
+            Some(end) => {
+                Arrivals { ended_at: received_at.min(Instant(end.reported_at.0 - 1)), ..Arrivals::default() }
+            }
+            None => Arrivals { open_at: if is_forwarded { now } else { received_at }, ..Arrivals::default() },
         }
+    }
+
+    /// Records that the write `request` has executed at `now`, even if it has changed nothing.
+    #[inline]
+    pub(crate) fn record_write(&mut self, host: &dyn Host, request: &Request<'_>, now: Instant) {
+        let arrivals = self.compute_arrivals(&request.header, now);
         if request.header.operation == Operation::Clear {
-            self.flush_arrival = self.flush_arrival.max(arrival);
-        } else if self.key_arrivals.len() >= MAX_KEY_COUNT {
-            self.flush_arrival = self.any_arrival;
-            self.key_arrivals.clear();
+            return self.flush_arrivals.merge_from(arrivals);
         }
+        if is_tunnel(request.header.origin.connection) {
+            self.record_slot_arrival(request.header.slot, arrivals);
+        }
+        if self.is_recording(host) {
+            self.any_arrivals.merge_from(arrivals);
+            for hash in iter_key_hashes(request) {
+                self.key_arrivals.entry(hash).or_default().merge_from(arrivals);
+            }
+            if self.key_arrivals.len() >= MAX_KEY_COUNT {
+                self.flush_arrivals.merge_from(self.any_arrivals);
+                self.key_arrivals.clear();
+            }
+        }
+    }
+
+    /// Records that an earlier primary may have written `slots` until `now`.
+    pub(crate) fn record_promotion(&mut self, slots: Range<Slot>, now: Instant) {
+        self.slot_arrivals.resize(SLOT_COUNT as usize, Instant::ZERO);
+        self.slot_arrivals[slots.start.into()..slots.end.into()].fill(now);
+    }
+
+    /// Returns the time from the latest arrival of a write of the served `slots` to `now`.
+    pub(crate) fn compute_idle_duration(&self, slots: Range<Slot>, now: Instant) -> Duration {
+        now - slots.map(|slot| self.slot_arrivals[usize::from(slot)]).fold(Instant::ZERO, Instant::max)
+    }
+
+    /// Returns whether a forwarded write of the connection `id` could undo a later one, if its primary has stated `idle_duration`
+    /// before `now`.
+    pub(crate) fn is_forwarded_write_superseded(
+        &self,
+        id: ConnectionId,
+        idle_duration: Duration,
+        now: Instant,
+    ) -> bool {
+        self.input_ends.get(&id).is_some_and(|end| now - end.reported_at + end.age >= idle_duration)
     }
 
     /// Returns whether the write `request` could undo one that has arrived after the end of its input.
     #[inline]
     pub(crate) fn is_superseded(&self, request: &Request<'_>) -> bool {
-        let Some(end_time) = self.end_times.get(&request.header.origin.connection) else { return false };
-        let arrival =
-            if request.header.operation == Operation::Clear { self.any_arrival } else { self.flush_arrival };
-        arrival >= *end_time
-            || iter_key_hashes(request).any(|hash| self.key_arrivals.get(&hash) >= Some(end_time))
+        let Some(end) = self.input_ends.get(&request.header.origin.connection) else { return false };
+        let is_flush = request.header.operation == Operation::Clear;
+        (if is_flush { self.any_arrivals } else { self.flush_arrivals }).follows_end(end)
+            || iter_key_hashes(request)
+                .any(|hash| self.key_arrivals.get(&hash).is_some_and(|arrivals| arrivals.follows_end(end)))
     }
 }

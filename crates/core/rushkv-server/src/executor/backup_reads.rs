@@ -103,6 +103,13 @@ impl Server {
             BackupRoute::Serve | BackupRoute::ServeUntouched if has_cache => {}
             _ => return Ok(Some(Wait::Confirmation(partition))),
         }
+        // Another member may have an uncertain write that commits later.
+        if header.origin.read_mode == ReadMode::Primary
+            && self.is_map_primary(partition)
+            && !self.replicator.has_matching_logs(partition)
+        {
+            return Err(DeclineReason::NeedsPrimary);
+        }
         // A backup may compare only two clocks, whereas the primary compares those of all members.
         if self.replicator.get_wall_clock().is_uncertain()
             && original.commands.iter().any(Command::may_report_ttl)

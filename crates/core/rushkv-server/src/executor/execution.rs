@@ -247,6 +247,9 @@ impl Server {
             return wait;
         }
         let is_write = request.is_write() || header.operation == Operation::Clear;
+        if is_write {
+            self.superseded_writes.record_attempt(header);
+        }
         let route = self.replicator.get_route(*partition, header.ready_at, is_write);
         if self.is_draining()
             && !header.has_long_work()
@@ -293,7 +296,7 @@ impl Server {
             sees_pending || self.reply_timeouts.follows_uncertain_write(header),
         );
         if is_write && wait.is_none() {
-            self.superseded_writes.record_write(request);
+            self.superseded_writes.record_write(host, request, self.now);
         }
         let is_held = matches!(wait, Some(Wait::WriteCapacity(_) | Wait::LearnerPacing(..)));
         if is_held && is_large { Some(Wait::LongQueue(*partition)) } else { wait }

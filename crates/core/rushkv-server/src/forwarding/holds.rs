@@ -1,15 +1,15 @@
-//! Keeps a forwarded write from taking effect after a command that follows its `UNCERTAIN`.
+//! Keeps a forwarded write or a flush from taking effect after a command that follows its `UNCERTAIN`, or the close of its client.
 //!
-//! The primary cannot see for how long the network has delayed a write. So it executes one only after the forwarder has answered
-//! a *challenge* on its tunnel, and *holds* the later requests of its slot until then. A forwarder closes its tunnels before it
-//! reports a write as uncertain. An answer therefore shows that every command which follows that report arrives behind the write.
+//! The primary cannot see for how long the network has delayed such a write. So it executes one only after the sending server has
+//! answered a *challenge*, and *holds* the later requests of its slots until then. A sender confirms none once it has reported the
+//! write as uncertain, or its client has closed. A confirmation therefore shows that every later command arrives behind the write.
 //!
-//! A hold that lasts too long ends with the close of its tunnel, which drops the write. No clock affects the order.
+//! A hold that lasts too long drops its write, which the sender may repeat. No clock affects the order.
 
 use std::collections::BTreeMap;
 
 use rushkv_types::driver::{ConnectionId, Host};
-use rushkv_types::{Duration, Instant, Slot, get_partition, get_slot_range};
+use rushkv_types::{Duration, FeatureVersion, Instant, PartitionId, Slot};
 
 use super::barrier::{FLUSH_TIMEOUT, SILENCE_TIMEOUT};
 use super::tunnel::{TunnelMessage, is_tunnel};
@@ -18,15 +18,25 @@ use crate::Server;
 use crate::executor::request::{Destination, Operation, Request, RequestHeader};
 use crate::executor::waiting::Wait;
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum HoldState {
+    Challenged,
+    Confirmed,
+    /// The write is a flush that will be refused. Any other is dropped with its tunnel.
+    Dropped,
+}
+
 /// A forwarded write that has reached its primary, and has not executed.
 struct Hold {
     connection: ConnectionId,
     destination: Destination,
+    /// The position among all holds.
+    number: u64,
     /// A random number, which no delayed answer to another challenge has.
     challenge: u64,
     started_at: Instant,
     next_challenge_at: Instant,
-    is_confirmed: bool,
+    state: HoldState,
     is_long: bool,
 }
 
@@ -37,7 +47,7 @@ impl Hold {
 
     /// Returns for how long the write may delay other requests.
     fn get_timeout(&self) -> Duration {
-        match (self.is_confirmed, self.is_long) {
+        match (self.state == HoldState::Confirmed, self.is_long) {
             (false, _) => SILENCE_TIMEOUT,
             (true, false) => FLUSH_TIMEOUT,
             // Each repetition would be dropped too.
@@ -46,96 +56,150 @@ impl Hold {
     }
 }
 
-/// The holds of each slot, oldest first.
+/// One slot of a partition, or all of them.
+pub(crate) type HoldScope = (PartitionId, Option<Slot>);
+
+fn get_scope(header: &RequestHeader) -> HoldScope {
+    let has_slot =
+        matches!(header.operation, Operation::Command | Operation::Transaction(_) | Operation::Batch(_));
+    (header.partition, has_slot.then_some(header.slot))
+}
+
+/// The holds of a primary.
 #[derive(Default)]
-pub(super) struct Holds(BTreeMap<Slot, Vec<Hold>>);
+pub(super) struct Holds {
+    by_scope: BTreeMap<HoldScope, Vec<Hold>>,
+    started_count: u64,
+}
+
+impl Holds {
+    fn find_hold(&self, header: &RequestHeader) -> Option<&Hold> {
+        self.by_scope.get(&get_scope(header))?.iter().find(|hold| hold.belongs_to(header))
+    }
+}
+
+/// Returns whether the request of `header` is a flush that a server has sent for its client.
+#[inline]
+pub(crate) fn is_forwarded_flush(header: &RequestHeader) -> bool {
+    header.operation == Operation::Clear && matches!(header.origin.destination, Destination::Peer(_))
+}
 
 impl Server {
     /// Returns the reason to wait if `request` follows a forwarded write that has not executed, or is an unconfirmed one.
     #[inline]
     pub(crate) fn check_holds(&mut self, host: &mut dyn Host, request: &Request<'_>) -> Option<Wait> {
         let header = &request.header;
-        let is_forwarded_write = is_tunnel(header.origin.connection) && request.is_write();
+        // A server of 0.4.0 answers no challenge for a flush.
+        let is_forwarded_write = is_tunnel(header.origin.connection) && request.is_write()
+            || is_forwarded_flush(header) && self.replicator.get_feature_version() >= FeatureVersion::V2;
         let is_unconfirmed = is_forwarded_write && !self.confirm_forwarded_write(host, header);
-        let is_held = !self.forwarding.holds.0.is_empty() && self.follows_hold(host, header);
+        let is_held = !self.forwarding.holds.by_scope.is_empty() && self.follows_hold(host, header);
         (is_unconfirmed || is_held).then(|| self.forwarding.begin_wait(header.partition))
     }
 
     /// Starts the hold of the write of `header`, repeats its challenge, and returns whether that has been answered.
     fn confirm_forwarded_write(&mut self, host: &mut dyn Host, header: &RequestHeader) -> bool {
-        let Forwarding { holds, random, .. } = &mut self.forwarding;
-        let holds = holds.0.entry(header.slot).or_default();
+        let Forwarding { holds: Holds { by_scope, started_count }, random, .. } = &mut self.forwarding;
+        let holds = by_scope.entry(get_scope(header)).or_default();
         let index = holds.iter().position(|hold| hold.belongs_to(header)).unwrap_or_else(|| {
+            *started_count += 1;
             holds.push(Hold {
                 connection: header.origin.connection,
                 destination: header.origin.destination,
+                number: *started_count,
                 challenge: random.draw_u64(),
                 started_at: self.now,
                 next_challenge_at: self.now,
-                is_confirmed: false,
+                state: HoldState::Challenged,
                 is_long: false,
             });
             holds.len() - 1
         });
         let hold = &mut holds[index];
         hold.is_long = header.has_passed_long_queue;
-        if !hold.is_confirmed && self.now >= hold.next_challenge_at {
-            hold.next_challenge_at = self.now + TICK_INTERVAL;
-            let tunnel = self.clients.get_connection(hold.connection).and_then(|each| each.tunnel.as_ref());
-            let message = TunnelMessage::Challenge { slot: header.slot, challenge: hold.challenge };
-            tunnel.expect("the connection has the id of a tunnel").send_message(host, message);
+        if hold.state != HoldState::Challenged || self.now < hold.next_challenge_at {
+            return hold.state != HoldState::Challenged;
         }
-        hold.is_confirmed
+        hold.next_challenge_at = self.now + TICK_INTERVAL;
+        let challenge = hold.challenge;
+        if let Destination::Peer(request_id) = header.origin.destination {
+            // This server answers its own challenge at once.
+            self.challenge_flush(host, request_id, header.partition, challenge);
+            return self.forwarding.holds.by_scope[&get_scope(header)][index].state != HoldState::Challenged;
+        }
+        let tunnel = self.clients.get_connection(hold.connection).and_then(|each| each.tunnel.as_ref());
+        let slot = header.slot;
+        let idle_duration = self.superseded_writes.compute_idle_duration(slot..slot + 1, self.now);
+        let message = match self.replicator.get_feature_version() >= FeatureVersion::V2 {
+            true => TunnelMessage::IdleChallenge { slot, challenge, idle_duration },
+            false => TunnelMessage::Challenge { slot, challenge },
+        };
+        tunnel.expect("the connection has the id of a tunnel").send_message(host, message);
+        false
     }
 
     /// Returns whether a write of another connection holds the request of `header`. Drops those that are overdue.
     #[cold]
     fn follows_hold(&mut self, host: &mut dyn Host, header: &RequestHeader) -> bool {
-        let slots = match header.operation {
-            _ if header.has_long_work() => return false,
-            Operation::Command | Operation::Transaction(_) | Operation::Batch(_) => {
-                header.slot..header.slot + 1
-            }
-            _ => get_slot_range(header.partition, self.replicator.get_map().get_partition_count()),
-        };
-        let holds = self.forwarding.holds.0.range(slots).flat_map(|(_, holds)| holds);
-        let mut is_held = false;
-        for hold in holds.take_while(|hold| !hold.belongs_to(header)) {
+        if header.has_long_work() {
+            return false;
+        }
+        let ((partition, slot), by_scope) = (get_scope(header), &self.forwarding.holds.by_scope);
+        let own_hold = self.forwarding.holds.find_hold(header);
+        let slot_scopes = (partition, slot.or(Some(0)))..=(partition, slot.or(Some(Slot::MAX)));
+        let holds = by_scope.range(slot_scopes).flat_map(|(_, holds)| holds);
+        let (mut is_held, mut overdue_challenges) = (false, Vec::new());
+        for hold in holds.chain(by_scope.get(&(partition, None)).into_iter().flatten()) {
             if hold.started_at > header.received_at
-                || hold.connection == header.origin.connection
+                || hold.state == HoldState::Dropped
+                || own_hold.is_some_and(|own_hold| own_hold.number <= hold.number)
+                || hold.connection == header.origin.connection && is_tunnel(hold.connection)
                 || self.clients.get_connection(hold.connection).is_none()
             {
                 continue;
             }
             if self.now - hold.started_at < hold.get_timeout() {
                 is_held = true;
-            } else {
-                host.count_event("server_forwarded_write_dropped");
-                self.clients.close_connection(host, hold.connection);
+                continue;
             }
+            host.count_event("server_forwarded_write_dropped");
+            match is_tunnel(hold.connection) {
+                true => self.clients.close_connection(host, hold.connection),
+                false => overdue_challenges.push(hold.challenge),
+            }
+        }
+        for challenge in overdue_challenges {
+            self.handle_challenge_answer((partition, None), challenge, false);
         }
         is_held
     }
 
-    /// Records the forwarder's answer to a `challenge` for a write of `slot`.
-    pub(super) fn handle_challenge_answer(&mut self, slot: Slot, challenge: u64) {
-        let mut holds = self.forwarding.holds.0.get_mut(&slot).into_iter().flatten();
-        if let Some(hold) = holds.find(|hold| hold.challenge == challenge) {
-            hold.is_confirmed = true;
-            let partition = get_partition(slot, self.replicator.get_map().get_partition_count());
-            self.waiting.wake_whole_queue(Wait::Forwarding(partition));
+    /// Records the sender's answer to a `challenge` for a write of `scope`.
+    pub(crate) fn handle_challenge_answer(&mut self, scope: HoldScope, challenge: u64, may_start: bool) {
+        let mut holds = self.forwarding.holds.by_scope.get_mut(&scope).into_iter().flatten();
+        if let Some(hold) = holds.find(|hold| hold.challenge == challenge && hold.state != HoldState::Dropped)
+        {
+            hold.state = if may_start { HoldState::Confirmed } else { HoldState::Dropped };
+            self.waiting.wake_whole_queue(Wait::Forwarding(scope.0));
         }
+    }
+
+    /// Returns whether the request of `header` is a flush that must be refused.
+    #[inline]
+    pub(crate) fn is_flush_dropped(&self, header: &RequestHeader) -> bool {
+        is_forwarded_flush(header)
+            && self.forwarding.holds.find_hold(header).is_some_and(|hold| hold.state == HoldState::Dropped)
     }
 
     /// Ends the hold of the request of `header`, if it has one. The request has executed, or never will.
     #[inline]
     pub(crate) fn end_hold(&mut self, header: &RequestHeader) {
-        if is_tunnel(header.origin.connection)
-            && let Some(holds) = self.forwarding.holds.0.get_mut(&header.slot)
+        if (is_tunnel(header.origin.connection) || is_forwarded_flush(header))
+            && let Some(holds) = self.forwarding.holds.by_scope.get_mut(&get_scope(header))
         {
             holds.retain(|hold| !hold.belongs_to(header));
             if holds.is_empty() {
-                self.forwarding.holds.0.remove(&header.slot);
+                self.forwarding.holds.by_scope.remove(&get_scope(header));
             }
             self.waiting.wake_whole_queue(Wait::Forwarding(header.partition));
         }

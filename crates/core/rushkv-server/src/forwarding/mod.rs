@@ -13,12 +13,12 @@
 //! | `tunnel` | The connections of that client, as byte streams over frames |
 //! | `hub_tunnels` | The same for the links of the server's pub/sub hub |
 //! | `barrier` | Keeps a direct request behind the requests that its client has sent to the former primary |
-//! | `holds` | Keeps a forwarded write from taking effect after a command that follows its `UNCERTAIN` |
+//! | `holds` | Keeps a forwarded write or a flush from taking effect after a command that follows its `UNCERTAIN` |
 //!
 //! See `docs/reference/connections.md` and `journal/forwarding.md`.
 
 mod barrier;
-mod holds;
+pub(crate) mod holds;
 mod hub_tunnels;
 pub(crate) mod pipelines;
 mod policy;

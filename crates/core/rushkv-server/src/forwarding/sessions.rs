@@ -283,6 +283,13 @@ impl Server {
         id: TunnelId,
         message: TunnelMessage<'_>,
     ) {
+        match message {
+            TunnelMessage::Challenge { slot, .. } => self.abandon_ended_sessions(host, slot, Duration::ZERO),
+            TunnelMessage::IdleChallenge { slot, idle_duration, .. } => {
+                self.abandon_ended_sessions(host, slot, idle_duration)
+            }
+            _ => {}
+        }
         let Sessions { sessions, clients, .. } = &mut self.forwarding.sessions;
         for UserClient { core, tunnels, .. } in clients.values_mut() {
             let Some((&connection, tunnel)) = tunnels.iter_mut().find(|(_, tunnel)| tunnel.id == id) else {
@@ -311,7 +318,6 @@ impl Server {
         let (mut reserved_bytes, mut deadline) = (0, Instant::NEVER);
         for id in self.forwarding.sessions.sessions.keys().copied().collect::<Vec<_>>() {
             self.deliver_forwarded_replies(host, id);
-            self.abandon_late_session(host, id);
             if !self.send_forwarded_batches(id, &mut reserved_bytes) {
                 deadline = self.now;
             }
@@ -399,20 +405,30 @@ impl Server {
         self.send_error(host, origin, message);
     }
 
-    /// Stops the attempts of a session whose client has ended its input and may have given up. A late write could undo newer ones.
-    fn abandon_late_session(&mut self, host: &mut dyn Host, id: ConnectionId) {
+    /// Precedes the answer to a challenge for `slot`, which has had no write for `idle_duration`. Stops the sessions whose write
+    /// is late or could undo a later one, because their client has ended its input. Their tunnels close instead of answering.
+    fn abandon_ended_sessions(&mut self, host: &mut dyn Host, slot: Slot, idle_duration: Duration) {
         let Sessions { sessions, clients, .. } = &mut self.forwarding.sessions;
-        let session = sessions.get_mut(&id).expect("the connection has a session");
-        let is_late = |request: &ForwardedRequest| {
-            self.now - request.forwarded_at >= self.settings.late_write_timeout
-                && (self.clients.get_connection(id))
-                    .is_none_or(|connection| connection.has_input_ended && !connection.is_write_blocked)
-        };
-        if !session.is_abandoned && session.requests.front().is_some_and(is_late) {
-            host.count_event("server_forwarding_abandoned");
-            session.is_abandoned = true;
-            let client = clients.get_mut(&session.user).expect("a session has a client");
-            client.core.abandon_calls(self.now, |token| token.connection == id);
+        for (&id, session) in sessions {
+            if session.is_abandoned || !session.slot_loads.get(&slot).is_some_and(|load| load.has_write) {
+                continue;
+            }
+            let is_late = |request: &ForwardedRequest| {
+                self.now - request.forwarded_at >= self.settings.late_write_timeout
+            };
+            let idle_duration =
+                if session.requests.front().is_some_and(is_late) { Duration::ZERO } else { idle_duration };
+            // A client that applies backpressure is still reading.
+            if self.clients.get_connection(id).is_none_or(|connection| {
+                !connection.is_write_blocked
+                    && self.superseded_writes.is_forwarded_write_superseded(id, idle_duration, self.now)
+            }) {
+                host.count_event("server_forwarding_abandoned");
+                session.is_abandoned = true;
+                let client = clients.get_mut(&session.user).expect("a session has a client");
+                client.close_tunnels(host, self.now, "the client of a write has ended its input", |_| true);
+                client.core.abandon_calls(self.now, |token| token.connection == id);
+            }
         }
     }
 

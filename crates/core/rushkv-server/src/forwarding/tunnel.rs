@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 
 use rushkv_types::driver::{ConnectionId, Host};
-use rushkv_types::{Duration, Instant, Slot};
+use rushkv_types::{Duration, Instant, Slot, get_partition};
 use serde::{Deserialize, Serialize};
 
 use super::{Message, Peer};
@@ -59,6 +59,12 @@ pub(super) enum TunnelMessage<'a> {
     ChallengeAnswer {
         slot: Slot,
         challenge: u64,
+    },
+    /// A challenge that also states for how long `slot` has had no write. It needs feature version 2.
+    IdleChallenge {
+        slot: Slot,
+        challenge: u64,
+        idle_duration: Duration,
     },
 }
 
@@ -150,7 +156,8 @@ impl Tunnel {
     ) -> Option<&'a [u8]> {
         let (offset, consumed_bytes, bytes) = match message {
             TunnelMessage::Data { offset, consumed_bytes, bytes } => (offset, consumed_bytes, bytes),
-            TunnelMessage::Challenge { slot, challenge } => {
+            TunnelMessage::Challenge { slot, challenge }
+            | TunnelMessage::IdleChallenge { slot, challenge, .. } => {
                 self.send_message(host, TunnelMessage::ChallengeAnswer { slot, challenge });
                 return Some(&[]);
             }
@@ -206,7 +213,8 @@ impl Server {
         };
         *last_frame_at = self.now;
         if let TunnelMessage::ChallengeAnswer { slot, challenge } = message {
-            return self.handle_challenge_answer(slot, challenge);
+            let partition = get_partition(slot, self.replicator.get_map().get_partition_count());
+            return self.handle_challenge_answer((partition, Some(slot)), challenge, true);
         }
         let tunnel = connection.tunnel.as_mut().expect("the connection has the id of a tunnel");
         let Some(bytes) = tunnel.receive_message(host, message) else {

@@ -106,6 +106,17 @@ impl Client {
             && self.get_stream().is_some_and(Stream::is_readable)
     }
 
+    /// Returns whether the next work is a read whose bytes may have arrived after the latest poll, and are for the node.
+    pub fn needs_read_ahead(&self) -> bool {
+        self.needs_read() && !self.is_read_closed && self.state != State::Lingering && !self.is_handshaking()
+    }
+
+    /// Reads the socket, keeps the result for [`Self::read_bytes`], and returns its size. [`Self::needs_read`] must hold.
+    pub fn read_ahead(&mut self, buffers: &mut ReadBuffers) -> usize {
+        self.input = Some(self.read_bytes(buffers).map(<[u8]>::to_vec));
+        self.input.iter().flatten().map(Vec::len).sum()
+    }
+
     pub fn has_work(&self) -> bool {
         self.state == State::Failed
             || (self.is_write_blocked && self.is_writable())

@@ -2,6 +2,8 @@
 //!
 //! A few reads and writes per turn are cheapest on the event loop. Further ones, and all TLS handshakes, become [`transfers`], except
 //! those of the few connections that have input in every turn.
+//!
+//! A poll separates each read from the delivery of its bytes, so [`Event::ClientInputEnding`] precedes all bytes that arrive later.
 
 mod client;
 mod transfers;
@@ -29,6 +31,8 @@ use crate::system::read_clock;
 pub(crate) const READ_BYTES: usize = rushkv_types::driver::CLIENT_READ_BYTES;
 /// The reads, and likewise the writes, that the event loop makes itself in a turn while the I/O threads are idle.
 const INLINE_TRANSFER_COUNT: usize = 6;
+/// The most connections that the event loop reads before one poll.
+const READ_AHEAD_COUNT: usize = 32;
 /// From this much undelivered input and unwritten output on, the event loop makes all reads and writes of established connections.
 const MAX_BUFFERED_BYTES: usize = 4 << 20;
 /// No handshake continues while this many connections are ready, because its last read can add one with input.
@@ -116,7 +120,7 @@ impl Clients {
     }
 
     pub fn get_ready_count(&self) -> usize {
-        self.ready_queue.len() + 2 * self.ending_queue.len() + self.closing_queue.len()
+        self.ready_queue.len() + self.ending_queue.len() + self.closing_queue.len()
     }
 
     /// Returns whether input that a poll has reported may not have been delivered.
@@ -193,8 +197,7 @@ impl Clients {
         self.update_client(id, |client| client.record_readiness(Readiness::from(event)));
     }
 
-    /// Takes the streams of the finished transfers back. The poll must follow, so that [`Event::ClientInputEnding`] precedes
-    /// all bytes that have arrived later.
+    /// Takes the streams of the finished transfers back. A poll must follow.
     pub fn finish_transfers(&mut self) {
         while let Some(batch) =
             self.transfers.take_finished_batch().or_else(|| self.handshakes.take_finished_batch())
@@ -254,17 +257,43 @@ impl Clients {
         self.handshakes.submit_batch();
     }
 
+    /// Returns the next connection whose [`Event::ClientInputEnding`] is due.
+    pub fn take_input_end(&mut self) -> Option<ConnectionId> {
+        while let Some(id) = self.ending_queue.pop_front() {
+            self.closing_queue.push_back(id);
+            if self.clients.get(&id).is_some_and(|client| client.state != State::Lingering) {
+                return Some(id);
+            }
+        }
+        None
+    }
+
+    /// If the first ready connection needs a read, reads it and the following ones, up to about `max_bytes`. Returns whether it did.
+    /// A poll must then follow.
+    pub fn read_ahead(&mut self, buffers: &mut ReadBuffers, max_bytes: usize) -> bool {
+        let first_client = self.ready_queue.front().and_then(|id| self.clients.get(id));
+        if !first_client.is_some_and(Client::needs_read_ahead) {
+            return false;
+        }
+        let mut byte_count = 0;
+        for id in self.ready_queue.iter().take(READ_AHEAD_COUNT) {
+            if let Some(client) = self.clients.get_mut(id).filter(|client| client.needs_read_ahead()) {
+                byte_count += client.read_ahead(buffers);
+            }
+            if byte_count >= max_bytes {
+                break;
+            }
+        }
+        self.buffered_bytes += byte_count;
+        true
+    }
+
     /// Serves the connection that has waited longest, and returns the event for the node, if there is one.
     pub fn poll_client<'a>(
         &mut self,
         buffers: &'a mut ReadBuffers,
         counters: &mut Counters,
     ) -> Option<Event<'a>> {
-        if let Some(id) = self.ending_queue.pop_front() {
-            self.closing_queue.push_back(id);
-            let client = self.clients.get(&id)?;
-            return (client.state != State::Lingering).then_some(Event::ClientInputEnding(id));
-        }
         let closing_id =
             self.closing_queue.pop_front_if(|_| self.closing_read_count > 0 || self.ready_queue.is_empty());
         match closing_id {
@@ -369,7 +398,7 @@ fn poll_event<'a>(
     client: &mut Client,
     buffers: &'a mut ReadBuffers,
 ) -> io::Result<Option<Event<'a>>> {
-    if !client.has_work() || (client.needs_read() && client.is_handshaking()) {
+    if !client.has_work() || client.needs_read_ahead() || (client.needs_read() && client.is_handshaking()) {
         return Ok(None);
     }
     if client.state == State::Failed {

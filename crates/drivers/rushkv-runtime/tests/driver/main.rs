@@ -1,6 +1,7 @@
 //! Tests of the real driver on loopback sockets.
 
 mod harness;
+mod input_order;
 mod io_threads;
 mod unauthenticated;
 

@@ -323,7 +323,7 @@ fn delayed_attempt_of_a_forwarded_flush_deletes_no_later_write() {
     write_keys(&mut script);
     let session = script.open_session(server);
     // The attempts are 200 ms apart, so the later ones arrive after the reply to the first.
-    script.impair_link(&[server], &[primary], LinkEffect::DelayMs(900), 2_000);
+    script.impair_link(&[server], &[primary], LinkEffect::DelayMs(600), 2_000);
     assert_eq!(script.execute_in_session(session, "FLUSHALL"), "OK");
     write_keys(&mut script);
     script.run_for(3_000);

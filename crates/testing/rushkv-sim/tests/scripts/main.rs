@@ -50,3 +50,4 @@ mod superseded;
 mod suspicions;
 mod upgrades;
 mod watches;
+mod write_fence;

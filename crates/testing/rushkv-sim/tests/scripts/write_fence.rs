@@ -1,0 +1,85 @@
+//! A write whose client has got `UNCERTAIN` or has closed takes no effect after a later command, whatever its origin.
+
+use rushkv_sim::driver::{Endpoint, LinkEffect, MICROSECOND};
+use rushkv_sim::plan::Plan;
+
+use crate::harness::{CRASH, Script, run_script};
+
+fn add_server(plan: &mut Plan) {
+    plan.topology.server_count = 4;
+}
+
+fn find_non_member(script: &Script) -> Endpoint {
+    let members = script.get_members();
+    script.simulation.cluster.get_servers().find(|server| !members.contains(server)).unwrap()
+}
+
+/// Starts a cluster for flushes, which the model of the clients' history lacks. `{a}` is `old`.
+fn start_flush_cluster(seed: u64) -> Script {
+    let mut script = Script::start_cluster(seed, add_server);
+    let session = script.open_session(script.get_primary());
+    assert_eq!(script.execute_in_session(session, "SET {a} old"), "OK");
+    script
+}
+
+#[test]
+fn uncertain_flush_does_not_take_effect_after_a_later_command_under_any_wall_clock() {
+    // The network delays the flush itself, its challenge, or the answer to that.
+    for (delay_start_us, is_reply_delayed) in [(0, false), (0, true), (600, false), (900, false)] {
+        for (seed, command) in [(1, "GET {a}"), (2, "SET {a} new")] {
+            let mut script = start_flush_cluster(seed);
+            let mut link = [find_non_member(&script), script.get_primary()];
+            let [flusher, writer] = link.map(|server| script.open_session(server));
+            link.rotate_left(usize::from(is_reply_delayed));
+            script.simulation.world.clocks.iter_mut().for_each(|clock| clock.wall_offset_ms -= 30_000);
+            script.execute_in_session(writer, "SET {b} 1");
+            script.send_lines(flusher, "FLUSHALL");
+            script.simulation.run_until(script.simulation.world.now + delay_start_us * MICROSECOND).unwrap();
+            script.impair_link(&link[..1], &link[1..], LinkEffect::Hold, 2_500);
+            script.read_session_text(flusher);
+            script.execute_in_session(writer, command);
+            let value = script.execute_in_session(writer, "GET {a}");
+            script.run_for(4_000);
+            assert_eq!(script.execute_in_session(writer, "GET {a}"), value, "{delay_start_us} us");
+        }
+    }
+}
+
+#[test]
+fn forwarded_write_of_a_closed_connection_is_applied_only_if_its_slot_has_no_later_write() {
+    // The first write of the pipeline makes the server forward the second.
+    for (lines, result) in [("FLUSHALL", "null"), ("EVAL_RO return(1) 1 {a}\nSET {a} closed", "closed")] {
+        for (later_command, expected) in [("SET {a} new", "new"), ("PING", result)] {
+            let mut script = start_flush_cluster(1);
+            script.run_for(100);
+            let link @ [server, primary] = [find_non_member(&script), script.get_primary()];
+            let [closed, open] = link.map(|server| script.open_session(server));
+            script.impair_link(&[server], &[primary], LinkEffect::DelayMs(10), 1_000);
+            script.send_lines(closed, lines);
+            script.run_for(3);
+            script.simulation.world.close_client_end(closed);
+            script.run_for(2);
+            script.execute_in_session(open, later_command);
+            script.run_for(3_000);
+            assert_eq!(script.execute_in_session(open, "GET {a}"), expected, "{lines}");
+        }
+    }
+}
+
+#[test]
+fn unreconciled_primary_does_not_show_an_uncertain_write_as_absent() {
+    run_script(|script| {
+        let [primary, backup, crashed] = script.get_members();
+        script.inject_fault(&[crashed], CRASH, 20_000);
+        script.execute_command("SET {s}:a 1");
+        let [writer, reader] = [primary, backup].map(|server| script.open_session(server));
+        script.execute_in_session(writer, "SET {b} 1");
+        script.cut_link(&[primary], &[backup], 8_000);
+        assert_eq!(script.execute_in_session(writer, "INCR {a}"), "UNCERTAIN");
+        script.wait_until(|script| script.get_primary() == backup);
+        script.run_for(10);
+        let first_value = script.execute_in_session(reader, "GET {a}");
+        assert!(!script.get_replica(backup).is_reconciled);
+        assert_ne!(first_value, "null");
+    });
+}
