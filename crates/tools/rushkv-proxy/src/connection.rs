@@ -15,7 +15,7 @@ use rushkv_resp::limits::MAX_UNAUTHENTICATED_BYTES;
 use rushkv_resp::{ParsedRequest, RequestParser, split_arguments};
 use rushkv_runtime::read_clock;
 use rushkv_session::{
-    AUTHENTICATION_TIMEOUT, PIPELINE_INPUT_BYTES, Pressure, ResendRisk, UnfinishedWork,
+    AUTHENTICATION_TIMEOUT, PIPELINE_INPUT_BYTES, Pressure, ReplyMode, ResendRisk, UnfinishedWork,
     get_max_request_bytes, may_repeat_slow_pipeline,
 };
 use rushkv_types::Instant;
@@ -29,7 +29,7 @@ use super::input_monitor::InputMonitor;
 use super::pauses::{detect_recent_pause, detect_recent_stop};
 use super::pipeline_duration::PipelineDuration;
 use super::session::{Dispatch, Session};
-use super::socket::{CHUNK_BYTES, Socket};
+use super::socket::{CHUNK_BYTES, LINGER_TIMEOUT, Socket};
 use super::stop_signal::{StopListener, StopSignal};
 use super::tcp_state::TcpState;
 
@@ -136,6 +136,10 @@ struct Connection<Stream> {
     pipeline_duration: PipelineDuration,
     /// The time since which the client has waited for its next reply.
     waiting_since: Instant,
+    /// Whether the client has waited since then for a request without a reply timeout.
+    is_wait_unlimited: bool,
+    /// The latest time at which the connection had output.
+    replied_at: Instant,
     /// When the client last restarted the reply timeout of the calls.
     progress_reported_at: Instant,
     admission: Admission,
@@ -166,6 +170,8 @@ pub async fn serve_connection(
         resend_risk: ResendRisk::default(),
         pipeline_duration: PipelineDuration::default(),
         waiting_since: read_clock(),
+        is_wait_unlimited: false,
+        replied_at: Instant::ZERO,
         progress_reported_at: Instant::ZERO,
         admission: Admission::default(),
         stop_listener,
@@ -181,8 +187,13 @@ pub async fn serve_connection(
     if awaits_delivery {
         connection.socket.confirm_delivery(true).await?;
     }
+    // After the exit, the next request would cause a reset, which destroys the replies that the client has not read.
+    connection
+        .socket
+        .discard_input(LINGER_TIMEOUT.saturating_sub(read_clock() - connection.replied_at))
+        .await?;
     drop(connection.stop_listener);
-    connection.socket.discard_input().await
+    connection.socket.discard_input(LINGER_TIMEOUT).await
 }
 
 impl<Stream: AsyncRead + AsyncWrite + Unpin> Connection<Stream> {
@@ -209,6 +220,7 @@ impl<Stream: AsyncRead + AsyncWrite + Unpin> Connection<Stream> {
                 if self.must_withhold_replies() { Stop::NeedsInput } else { self.execute_input(limits, now) };
             self.session.requests.metrics.finish_pass();
             self.update_reply_timeout(is_waiting, now);
+            self.enforce_reply_timeout(&stop, now);
             // A library that has not received the reply repeats its transaction without the watch.
             if self.session.has_finished_watch() && !self.socket.tcp_state.has_input_ended()? {
                 self.session.watches.end_watch();
@@ -255,9 +267,10 @@ impl<Stream: AsyncRead + AsyncWrite + Unpin> Connection<Stream> {
         }
     }
 
-    /// Returns whether the client has all replies before an unanswered request.
-    fn is_client_waiting(&self) -> bool {
-        !self.session.requests.is_empty() && self.socket.output.get_byte_count() == 0
+    /// Returns whether the client has all replies before an unanswered request, and none has been discarded since the last call.
+    fn is_client_waiting(&mut self) -> bool {
+        let has_discarded_reply = std::mem::take(&mut self.session.requests.has_discarded_reply);
+        !has_discarded_reply && !self.session.requests.is_empty() && self.socket.output.get_byte_count() == 0
     }
 
     /// Returns whether the input must stay unanswered for now, because the proxy is stopping. A library repeats requests
@@ -310,14 +323,15 @@ impl<Stream: AsyncRead + AsyncWrite + Unpin> Connection<Stream> {
     fn release_failed_slots(&mut self) -> io::Result<()> {
         let requests = &mut self.session.requests;
         if requests.failed_slots.is_input_drained && !self.socket.input.get_bytes().is_empty() {
-            let read_offset =
-                if requests.has_unreported_failure() { 0 } else { self.socket.estimate_read_offset()? };
-            requests.failed_slots.record_input(read_offset);
+            match requests.has_unreported_failure() {
+                true => requests.failed_slots.is_input_drained = false,
+                false => requests.failed_slots.record_input(self.socket.estimate_read_offset()?),
+            }
         }
         Ok(())
     }
 
-    /// Refuses the writes of a client that has ended its input during a pause. It may have sent them again since.
+    /// Refuses the writes of a client that has ended its input during a pause, or a long wait for a read. It may have sent them again since.
     async fn refuse_abandoned_writes(&mut self) {
         // A reset also ends the input.
         if self.socket.input.get_bytes().is_empty()
@@ -327,7 +341,8 @@ impl<Stream: AsyncRead + AsyncWrite + Unpin> Connection<Stream> {
         }
         let needs_comparison = !std::mem::replace(&mut self.has_compared_clocks, true);
         // Boxing the rare path keeps the future of an idle connection small.
-        if detect_recent_pause()
+        if self.is_wait_unlimited && self.has_reply_timeout_elapsed(read_clock())
+            || detect_recent_pause()
             || needs_comparison && Box::pin(detect_recent_stop(&self.session.backends)).await
         {
             self.session.refuse_remaining_writes();
@@ -336,7 +351,9 @@ impl<Stream: AsyncRead + AsyncWrite + Unpin> Connection<Stream> {
 
     /// Returns whether the library may repeat a write because of the total duration of its pipeline.
     fn has_pipeline_timeout(&self) -> bool {
-        self.resend_risk.has_write() && may_repeat_slow_pipeline(&self.session.state.library_name)
+        self.resend_risk.has_write()
+            && self.session.requests.reply_mode != ReplyMode::Off
+            && may_repeat_slow_pipeline(&self.session.state.library_name)
     }
 
     /// Returns whether replies no longer restart the reply timeout. Once that has elapsed, the rest of the pipeline fails.
@@ -344,10 +361,24 @@ impl<Stream: AsyncRead + AsyncWrite + Unpin> Connection<Stream> {
         let is_exhausted = self.pipeline_duration.is_exhausted(now)
             && self.has_pipeline_timeout()
             && self.socket.tcp_state.count_unread_bytes()? == 0;
-        self.session.requests.has_timed_out = is_exhausted
-            && (self.session.client.as_ref().and_then(Client::get_default_reply_timeout))
-                .is_some_and(|timeout| now - self.waiting_since >= timeout);
+        self.session.requests.has_timed_out = is_exhausted && self.has_reply_timeout_elapsed(now);
         Ok(is_exhausted)
+    }
+
+    fn has_reply_timeout_elapsed(&self, now: Instant) -> bool {
+        (self.session.client.as_ref().and_then(Client::get_default_reply_timeout))
+            .is_some_and(|timeout| now - self.waiting_since >= timeout)
+    }
+
+    /// Extends the reply timeout to the calls that were sent before their pipeline had a write. `stop` has ended the last pass.
+    fn enforce_reply_timeout(&mut self, stop: &Stop, now: Instant) {
+        let (requests, has_write) = (&self.session.requests, self.resend_risk.has_write());
+        if self.socket.output.get_byte_count() > 0 {
+            self.replied_at = now;
+        }
+        let is_exclusive = matches!(stop, Stop::Exclusive(request) if !request.can_block);
+        self.is_wait_unlimited =
+            !has_write && !self.socket.is_write_blocked && (is_exclusive || !requests.is_empty());
     }
 
     /// Gives the next calls the rest of the reply timeout, if they may share a pipeline with a write. `is_waiting` states that
@@ -783,6 +814,27 @@ mod tests {
                 }
                 assert!(reply.contains(expected), "{pipeline:?} ended with {reply:?}");
             }
+        };
+        LocalSet::new().run_until(test).await;
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn failure_without_a_reply_does_not_fail_later_commands() {
+        let test = async {
+            let silent_server = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+            let servers = vec![silent_server.local_addr().unwrap().to_string()];
+            let mut client = tokio::io::BufReader::new(open_connection_with(
+                1,
+                false,
+                servers,
+                &MemoryBudget::new(256 << 20),
+            ));
+            client.write_all(b"CLIENT REPLY SKIP\r\nINCR a\r\n").await.unwrap();
+            sleep(Duration::from_secs(60)).await;
+            client.write_all(b"INCR a\r\n").await.unwrap();
+            let mut reply = String::new();
+            client.read_line(&mut reply).await.unwrap();
+            assert!(reply.contains("timed out"), "the command was not sent: {reply:?}");
         };
         LocalSet::new().run_until(test).await;
     }

@@ -1,7 +1,7 @@
 //! The slots whose commands fail because an earlier command of their pipeline has failed.
 //!
 //! A command belongs to that pipeline unless the input has been empty since the failure, and the client has read the errors
-//! when the command arrives. Offsets count the bytes of all replies of the connection.
+//! when the command arrives. An error that `CLIENT REPLY` discards needs no reading. Offsets count the bytes of all replies of the connection.
 
 use std::collections::BTreeSet;
 
@@ -10,9 +10,9 @@ use rushkv_types::Slot;
 #[derive(Default)]
 pub struct FailedSlots {
     slots: BTreeSet<Slot>,
-    /// The offset of the reply to the latest failed command.
+    /// The offset after the first byte of the reply to the latest failed command.
     failure_offset: u64,
-    /// The offset of the latest error that the client must read. It includes the refusals behind a failure.
+    /// The same for the latest error that the client must read. It includes the refusals behind a failure.
     error_offset: u64,
     /// Whether the client has read the reply at `failure_offset`. Later refusals then do not advance `error_offset`, because
     /// a client that always has a command in flight would never reach it.
@@ -37,22 +37,22 @@ impl FailedSlots {
 
     /// Records that the reply to a failed command starts at `offset`.
     pub fn record_failure(&mut self, offset: u64) {
-        (self.failure_offset, self.error_offset, self.is_failure_read) = (offset, offset, false);
+        (self.failure_offset, self.error_offset, self.is_failure_read) = (offset + 1, offset + 1, false);
     }
 
     /// Records any other `reply`, which starts at `offset`.
     #[inline]
     pub fn record_reply(&mut self, offset: u64, reply: &[u8]) {
         if !self.is_empty() && !self.is_failure_read && reply.starts_with(b"-TIMEDOUT ") {
-            self.error_offset = offset;
+            self.error_offset = offset + 1;
         }
     }
 
     /// Records that input has arrived after [`Self::is_input_drained`], from a client that has read up to `read_offset`.
     pub fn record_input(&mut self, read_offset: u64) {
         self.is_input_drained = false;
-        self.is_failure_read |= read_offset > self.failure_offset;
-        if read_offset > self.error_offset {
+        self.is_failure_read |= read_offset >= self.failure_offset;
+        if read_offset >= self.error_offset {
             self.slots.clear();
         }
     }
@@ -78,6 +78,14 @@ mod tests {
     #[test]
     fn refusals_last_until_the_client_has_read_all_errors() {
         assert_eq!(list_refusals([0, 0, 0, 20, 50]), [true, true, true, true, false]);
+    }
+
+    #[test]
+    fn failure_without_a_reply_ends_with_the_next_input() {
+        let mut failed_slots = FailedSlots::default();
+        failed_slots.add_slots([1]);
+        failed_slots.record_input(0);
+        assert!(failed_slots.is_empty());
     }
 
     #[test]

@@ -53,6 +53,8 @@ pub struct Requests {
     plan_bytes: usize,
     pub failed_slots: FailedSlots,
     pub reply_mode: ReplyMode,
+    /// Whether `reply_mode` has discarded a reply since the connection last cleared this.
+    pub has_discarded_reply: bool,
     /// Whether a write without `RKV.ONCE` has started since the connection last cleared this, and the same for a read.
     pub has_new_write: bool,
     pub has_new_read: bool,
@@ -80,6 +82,7 @@ impl Requests {
             plan_bytes: 0,
             failed_slots: FailedSlots::default(),
             reply_mode: ReplyMode::On,
+            has_discarded_reply: false,
             has_new_write: false,
             has_new_read: false,
             has_timed_out: false,
@@ -240,6 +243,7 @@ impl Requests {
             self.finished_count += u64::from(!matches!(purpose, Purpose::Shed(_)));
             let result = result.inspect_err(|error| self.metrics.count_failure(error));
             match &result {
+                _ if self.reply_mode != ReplyMode::On => self.has_discarded_reply = true,
                 Ok(reply) => self.failed_slots.record_reply(output.get_end_offset(), reply),
                 Err(_) => self.failed_slots.record_failure(output.get_end_offset()),
             }

@@ -12,7 +12,8 @@ use rushkv_resp::{
     Arguments, HTTP_ERROR, Protocol, ReplyWriter, append_arguments, is_http_line, split_arguments,
 };
 use rushkv_session::{
-    Action, Endpoint, KeyspaceCommand, NOT_AUTHENTICATED_ERROR, needs_authentication, needs_earlier_replies,
+    Action, Endpoint, KeyspaceCommand, NOT_AUTHENTICATED_ERROR, ReplyMode, needs_authentication,
+    needs_earlier_replies,
 };
 use rushkv_types::{Slot, Version, compute_slot};
 
@@ -320,7 +321,9 @@ impl Session {
         };
         if reply.starts_with(b"-TIMEDOUT ") || reply.starts_with(b"-UNCERTAIN ") {
             self.requests.failed_slots.add_slots(slots);
-            self.requests.failed_slots.record_failure(reply_offset);
+            if self.requests.reply_mode == ReplyMode::On {
+                self.requests.failed_slots.record_failure(reply_offset);
+            }
         }
         if reply.is_empty() || self.requests.reply_mode.admit_reply() { reply } else { Vec::new() }
     }

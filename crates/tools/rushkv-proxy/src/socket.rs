@@ -22,7 +22,7 @@ const MIN_ADOPTED_BYTES: usize = 4 << 10;
 const MAX_CHUNKS_PER_WRITE: usize = 32;
 /// Closing a socket with unread input resets it, which can destroy the last replies. Input is therefore discarded
 /// until the client closes too, for at most this long.
-const LINGER_TIMEOUT: Duration = Duration::from_secs(2);
+pub const LINGER_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_ACKNOWLEDGEMENT_POLL_INTERVAL: Duration = Duration::from_millis(16);
 
 thread_local! {
@@ -279,16 +279,16 @@ impl<Stream: AsyncRead + AsyncWrite + Unpin> Socket<Stream> {
         self.stream.shutdown().await
     }
 
-    /// Closes the connection once the client has closed its end, or after [`LINGER_TIMEOUT`].
-    pub async fn discard_input(mut self) -> io::Result<()> {
+    /// Discards the input until the client has closed its end, for at most `timeout`.
+    pub async fn discard_input(&mut self, timeout: Duration) -> io::Result<()> {
         let discard_input = async {
             while !self.input.is_closed {
-                self.input.bytes.clear();
+                self.input = Input::default();
                 std::future::poll_fn(|context| self.poll_input(context)).await?;
             }
             Ok(())
         };
-        tokio::time::timeout(LINGER_TIMEOUT, discard_input).await?
+        tokio::time::timeout(timeout, discard_input).await.unwrap_or(Ok(()))
     }
 }
 

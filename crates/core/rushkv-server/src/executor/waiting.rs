@@ -106,6 +106,8 @@ struct Sequence {
     held_count: usize,
     held_group: Option<ReadGroup>,
     has_parked_head: bool,
+    /// The destination of the parked head, if that is a write.
+    head_write: Option<Destination>,
     /// The requests that wait for the parked head or the held reads, in order.
     followers: VecDeque<ParkedRequest>,
     following_write_count: usize,
@@ -115,9 +117,21 @@ impl Sequence {
     /// Removes the first follower and makes it the head, unless it waits for held reads.
     fn take_successor(&mut self) -> Option<ParkedRequest> {
         let successor = self.followers.pop_front_if(|_| self.held_count == 0);
-        self.has_parked_head = successor.is_some();
+        self.set_head(successor.as_ref());
         self.following_write_count -= usize::from(successor.as_ref().is_some_and(|next| next.is_write));
         successor
+    }
+
+    fn set_head(&mut self, head: Option<&ParkedRequest>) {
+        self.has_parked_head = head.is_some();
+        self.head_write = head.filter(|head| head.is_write).map(|head| head.header.origin.destination);
+    }
+
+    /// Returns whether a parked write follows the request with `destination`, which is the head or precedes it.
+    #[inline]
+    fn has_write_after(&self, destination: Destination) -> bool {
+        self.following_write_count > 0
+            || matches!((destination, self.head_write), (Destination::Reserved(index), Some(Destination::Reserved(head_index))) if index < head_index)
     }
 
     fn is_any_parked(&self) -> bool {
@@ -156,7 +170,7 @@ pub(crate) struct Predecessors {
     pub is_any_uncommitted: bool,
     /// Present if any is a held read.
     pub held_group: Option<ReadGroup>,
-    /// Whether a write waits behind the first parked request.
+    /// Whether a parked write follows the request, if that is the first parked one or has executed.
     pub has_following_write: bool,
 }
 
@@ -219,7 +233,7 @@ impl WaitingRequests {
             is_any_parked: sequence.is_any_parked(),
             held_group: sequence.held_group.filter(|_| sequence.held_count > 0),
             is_any_uncommitted: sequence.uncommitted_count > 0,
-            has_following_write: sequence.following_write_count > 0,
+            has_following_write: sequence.has_write_after(origin.destination),
         })
     }
 
@@ -577,7 +591,7 @@ impl Server {
         parked.header.origin = self.defer_reply(origin).begin_delay(wait.into(), self.now);
         self.waiting.request_count += 1;
         if wait != Wait::Predecessor {
-            self.waiting.update_sequence(origin, partition, |sequence| sequence.has_parked_head = true);
+            self.waiting.update_sequence(origin, partition, |sequence| sequence.set_head(Some(&parked)));
         }
         if wait == Wait::Confirmation(partition) {
             self.waiting.separate_read_backlog(partition, |request| {

@@ -93,6 +93,20 @@ fn stopping_proxy_refuses_the_rest_of_a_pipeline_and_answers_all_of_it() {
     other_proxy.connect().assert_replies(&[("GET counter", "1")]);
 }
 
+/// After an exit, the next request would get a reset. A library then discards the unread reply, and repeats its write.
+#[test]
+fn stopping_proxy_outlasts_an_unread_reply() {
+    let (mut proxy, _calls) = start_mock_cluster(|_| Some(b"*1\r\n:1\r\n".to_vec()));
+    let mut client = proxy.connect();
+    let start_time = std::time::Instant::now();
+    client.stream.write_all(b"INCR counter\r\n").unwrap();
+    client.stream.peek(&mut [0]).unwrap();
+    begin_stop(&proxy);
+    assert!(proxy.wait_for_exit().success());
+    assert!(start_time.elapsed().as_secs() >= 2, "the proxy has exited before its linger timeout");
+    assert_eq!(client.read_reply().unwrap(), "1");
+}
+
 /// A busy client acknowledges a reply with its next request. If the close waited for that, the request would always fail.
 #[test]
 fn stopping_proxy_closes_before_the_acknowledgment_of_a_reply_and_exits_after_it() {
