@@ -148,8 +148,9 @@ impl ListpackWriter {
         let size = tag.len() + contents.len();
         self.entries.extend_from_slice(tag);
         self.entries.extend_from_slice(contents);
+        // These are the limits of Redis 7.2, whose format the payload declares. A reader derives the length from the size.
         let last_group =
-            [0x80, 0x4000, 0x20_0000, 0x1000_0000].into_iter().filter(|&limit| size >= limit).count();
+            [0x80, 0x3fff, 0x1f_ffff, 0xfff_ffff].into_iter().filter(|&limit| size >= limit).count();
         for group in (0..=last_group).rev() {
             self.entries.push((size >> (7 * group)) as u8 & 0x7f | u8::from(group < last_group) << 7);
         }
@@ -160,5 +161,22 @@ impl ListpackWriter {
         let (size, count) =
             (self.entries.len() as u32 + 7, u16::try_from(self.item_count).unwrap_or(u16::MAX));
         [&size.to_le_bytes()[..], &count.to_le_bytes(), &self.entries, &[END_MARKER]].concat()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn entry_sizes_have_the_length_that_redis_7_expects() {
+        let expectations: [(usize, &[u8]); 3] =
+            [(16_382, &[0x7f, 0xfe]), (16_383, &[0, 0xff, 0xff]), (2_097_151, &[0, 0xff, 0xff, 0xff])];
+        for (entry_size, expected) in expectations {
+            let mut writer = ListpackWriter::default();
+            writer.push_string(&vec![b'x'; entry_size - 5]);
+            assert_eq!(&writer.entries[entry_size..], expected);
+            assert_eq!(read_listpack_entry(&mut Input(&writer.entries)).unwrap().len(), entry_size - 5);
+        }
     }
 }

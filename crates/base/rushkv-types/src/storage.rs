@@ -94,7 +94,8 @@ pub struct Scan<'a> {
     pub end: &'a [u8],
     /// Visit keys in descending order.
     pub is_reverse: bool,
-    /// Read from this snapshot, without filling the block cache, instead of the latest state.
+    /// Read from this snapshot, without filling the block cache, instead of the latest state. During a write, either of
+    /// the two may be ahead, so reads that depend on each other must share a snapshot.
     pub snapshot: Option<SnapshotId>,
 }
 
@@ -199,6 +200,12 @@ pub const MIN_CONTINUED_TAG: u8 = 0xfe;
 #[inline]
 pub fn is_continued_payload(payload: &[u8]) -> bool {
     payload.first().is_some_and(|&tag| tag >= MIN_CONTINUED_TAG)
+}
+
+/// Returns whether `payload` is a part of a write other than its first. A reader of a log must not start with its entry.
+#[inline]
+pub fn is_continuation_payload(payload: &[u8]) -> bool {
+    payload.first().is_some_and(|tag| (MIN_CONTINUED_TAG - 1..=MIN_CONTINUED_TAG).contains(tag))
 }
 
 /// Adds the effects of committed log payloads, given in version order, to a write in key order. Runs on

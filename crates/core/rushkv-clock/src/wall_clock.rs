@@ -102,6 +102,11 @@ impl WallClock {
         add_offset(now, range.unwrap_or(self.bounds).earliest)
     }
 
+    /// Returns the time that `TIME` reports. In a doubt it is the latest one, so that no deadline that a client derives from it is early.
+    pub fn get_timestamp(&self, now: Instant) -> WallTime {
+        if self.doubt == Doubt::None { self.get_estimated_time(now) } else { self.get_latest_time(now) }
+    }
+
     /// Returns whether the interval is wider than the skew of correct clocks.
     #[inline]
     pub fn is_uncertain(&self) -> bool {

@@ -118,6 +118,16 @@ fn scan_index<'a>(
     })
 }
 
+/// Returns whether exactly `expected_count` fields have a deadline element.
+fn has_deadline_count(
+    (view, key): (&dyn View, Key<'_>),
+    expected_count: u64,
+) -> std::result::Result<bool, Miss> {
+    let scan =
+        ElementScan { start: SCORES_START, end: INDEX_START, is_reverse: false, limit: expected_count + 1 };
+    Ok(view.count_scanned_elements(key, scan)? == expected_count)
+}
+
 /// The deletion of expired fields from a hash that also has a field that has not expired.
 #[derive(Debug)]
 pub struct FieldPurge {
@@ -194,9 +204,12 @@ impl FieldPurge {
             }
     }
 
-    /// Returns whether the first fields have the deadlines that the index gives them.
+    /// Returns whether the first fields have the deadlines that the index gives them, and whether none is left if the header says so.
     fn verify_deadlines(&self, view: &dyn View, key: Key<'_>) -> std::result::Result<bool, Miss> {
-        let mut result = Ok(true);
+        let mut result = match self.next_deadline {
+            Some(_) => Ok(true),
+            None => has_deadline_count((view, key), self.summary.field_count),
+        };
         for (deadline, field) in self.fields.iter().take(MAX_VERIFIED_FIELDS) {
             // The loop continues after a miss, so that all misses share a round of loads.
             let value = view.get_element(key, &encode_deadline_element(field));
@@ -344,10 +357,11 @@ impl<'a> ExpiringHash<'a> {
     /// deadline or gets its first one, this verifies that it has counted all.
     fn count_kept_deadlines(&self, removed_count: u64) -> Result<u64> {
         let stored_count = self.summary.map_or(0, |summary| summary.field_count);
-        let scan =
-            ElementScan { start: SCORES_START, end: INDEX_START, is_reverse: false, limit: stored_count + 1 };
+        let Collection { view, key, member_count, .. } = self.hash;
         match stored_count.checked_sub(removed_count) {
-            Some(0) if self.hash.count_scanned_elements(scan)? != stored_count => Err(Failure::DamagedHash),
+            Some(0) if member_count > 0 && !has_deadline_count((view, key), stored_count)? => {
+                Err(Failure::DamagedHash)
+            }
             kept_count => kept_count.ok_or(Failure::DamagedHash),
         }
     }

@@ -1,6 +1,8 @@
 //! Reads the user keys of a replica from an engine snapshot as commands, for backups. It runs in jobs.
 
-use rushkv_commands::{Keyspace, MEMBER_ELEMENTS, export_header, export_members, get_exported_elements};
+use rushkv_commands::{
+    Keyspace, MEMBER_ELEMENTS, ObjectType, export_header, export_members, get_exported_elements,
+};
 use rushkv_types::ReplicaId;
 use rushkv_types::storage::{Engine, Scan, SnapshotId, StorageError, StorageResult};
 
@@ -21,6 +23,8 @@ struct OpenCollection {
     page: Vec<(Vec<u8>, Vec<u8>)>,
     page_bytes: usize,
     member_count: u64,
+    /// The sweep of release 0.4.0 may have left the header of such a hash with a wrong count.
+    has_field_deadlines: bool,
     /// The size of the elements that no command needs.
     skipped_bytes: usize,
 }
@@ -32,7 +36,7 @@ pub struct ExportCursor {
     snapshot: SnapshotId,
     /// The engine key at which the next scan starts, or `None` after the last one.
     next_key: Option<Vec<u8>>,
-    collection: Option<OpenCollection>,
+    collection: Option<Box<OpenCollection>>,
     key_count: u64,
     /// Exports the valid members of an inconsistent collection, instead of failing.
     pub tolerates_damage: bool,
@@ -113,7 +117,13 @@ impl ExportCursor {
         else {
             return Ok(None);
         };
-        let elements = get_exported_elements(collection.header.as_header().object_type);
+        let header = collection.header.as_header();
+        collection.has_field_deadlines |=
+            header.object_type == ObjectType::Hash && element >= MEMBER_ELEMENTS.end;
+        let elements = match header.ignores_field_deadlines() {
+            true => MEMBER_ELEMENTS,
+            false => get_exported_elements(header.object_type),
+        };
         if !elements.contains(&element) {
             collection.skipped_bytes += key.len() + value.len();
             let is_seek_due = element >= elements.end && collection.skipped_bytes > MAX_SKIPPED_BYTES;
@@ -133,18 +143,19 @@ impl ExportCursor {
 
     fn start_key(&mut self, header_key: &[u8], value: &[u8], output: &mut Vec<u8>) -> StorageResult<()> {
         let header = layout::decode_header(value)?;
-        if header.member_count == 0 {
+        if header.object_type == ObjectType::String {
             export_header(output, &header_key[layout::NAME_OFFSET..], &header);
             self.key_count += 1;
         } else {
-            self.collection = Some(OpenCollection {
+            self.collection = Some(Box::new(OpenCollection {
                 header_key: header_key.to_vec(),
                 header: OwnedHeader::new(header),
                 page: Vec::new(),
                 page_bytes: 0,
                 member_count: 0,
+                has_field_deadlines: false,
                 skipped_bytes: 0,
-            });
+            }));
         }
         Ok(())
     }
@@ -153,7 +164,10 @@ impl ExportCursor {
         let Some(collection) = &mut self.collection else { return Ok(()) };
         collection.export_page(self.tolerates_damage, output)?;
         let (name, header) = (collection.get_name(), collection.header.as_header());
-        if collection.member_count != header.member_count && !self.tolerates_damage {
+        if collection.member_count != header.member_count
+            && !self.tolerates_damage
+            && !collection.has_field_deadlines
+        {
             let problem =
                 format!("has {} members, expected {}", collection.member_count, header.member_count);
             return Err(build_key_error(name, &problem));

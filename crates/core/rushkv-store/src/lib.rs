@@ -48,6 +48,7 @@ mod salvage;
 mod scan;
 mod segments;
 mod store;
+mod sweep;
 mod table;
 #[cfg(test)]
 mod tests;

@@ -3,7 +3,7 @@
 //! A load needs no snapshot. A checkpoint may change the engine while it runs, but only where the cache holds
 //! newer knowledge, and the merge ignores those parts. See [`crate::pin`].
 
-use rushkv_commands::{Header, Key, Keyspace};
+use rushkv_commands::{Header, Key, Keyspace, ObjectType};
 use rushkv_types::driver::{AttemptScan, ScanOutcome};
 use rushkv_types::storage::{Engine, Scan, StorageResult, Visit};
 use rushkv_types::{ReplicaId, Version};
@@ -206,7 +206,7 @@ impl Loaded {
             if let Self::Header(header, _) = self {
                 let header = header.as_ref().map(OwnedHeader::as_header);
                 object.merge_header(header, workspace);
-                if header.is_none_or(|header| header.member_count == 0) {
+                if header.is_none_or(|header| header.object_type == ObjectType::String) {
                     object.merge_empty_elements();
                 }
             }

@@ -17,8 +17,8 @@ use crate::load_memory::{LoadCharge, PinnedLoads};
 use crate::object::Workspace;
 use crate::payload::{Mode, PartitionState, Payload};
 use crate::pin::Horizon;
-use crate::scan::ExpiredKey;
 use crate::store::{Execution, PREFETCH_KEYS, prefetch_writes};
+use crate::sweep::{ExpiredKey, SweepProgress};
 use crate::{PayloadSource, Ticket, layout};
 
 /// An estimate of the overlay memory of one mutation, without its keys and values.
@@ -150,8 +150,7 @@ pub(crate) struct Partition {
     pub blocked_read_tickets: Vec<Ticket>,
     /// The loads in flight, and the requests that wait for each.
     pub loads: BTreeMap<Load, SmallVec<[Ticket; 2]>>,
-    /// The position at which the sweep continues, by keyspace.
-    pub sweep_cursors: [u64; 2],
+    pub sweep: SweepProgress,
     pub record_horizon: crate::record_horizon::RecordHorizon,
     /// The keys that the last step of the sweep found.
     pub expired_keys: Vec<ExpiredKey>,
@@ -184,7 +183,7 @@ impl Partition {
             blocked_tickets: Vec::new(),
             blocked_read_tickets: Vec::new(),
             loads: BTreeMap::new(),
-            sweep_cursors: [0; 2],
+            sweep: SweepProgress::default(),
             record_horizon: Default::default(),
             expired_keys: Vec::new(),
             backup_joiner: None,

@@ -1,26 +1,21 @@
-//! Scans over the stored headers of a partition, for `SCAN` and for the expiry sweep. Both run in jobs.
+//! Scans over the stored headers of a partition, for `SCAN` and for the [expiry sweep](crate::sweep). Both run in jobs.
 
 use std::collections::BTreeMap;
 
-use rushkv_commands::{Change, FieldPurge, Header, Key, Keyspace, Mutation};
+use rushkv_commands::{Change, FIELD_DEADLINES_START, Header, Keyspace, Mutation, ObjectType};
 use rushkv_types::storage::{Engine, Scan, SnapshotId, StorageResult};
 use rushkv_types::{ReplicaId, Version, WallTime};
 
+use crate::elements::build_successor;
 use crate::fragments::FragmentJoiner;
 use crate::layout;
-use crate::object::{HeaderFields, OwnedHeader, strip_value};
+use crate::object::{HeaderFields, strip_value};
 use crate::partition::{Partition, read_stored_state};
 use crate::payload::Payload;
 use crate::{KeyPage, KeyScan, PayloadSource};
 
 /// A step of a scan ends once it has read this many bytes.
-const MAX_STEP_BYTES: usize = 4 << 20;
-/// A step of the sweep ends once it has read this many bytes per requested header.
-const SWEEP_BYTES_PER_HEADER: usize = 512;
-/// The event loop deletes the expired keys of a step in one turn, at 1 to 2 µs each.
-const MAX_EXPIRED_KEYS_PER_STEP: usize = 128;
-/// The same limit for the mutations that delete expired fields. It allows for about 1,000 short ones.
-const MAX_PURGE_BYTES_PER_STEP: usize = if cfg!(test) { 4 << 10 } else { 128 << 10 };
+pub(crate) const MAX_STEP_BYTES: usize = 4 << 20;
 /// A scan reads this many bytes of the elements of a collection before it seeks past them. A seek reads a block of
 /// every sorted run.
 pub(crate) const MAX_SKIPPED_BYTES: usize = if cfg!(test) { 256 } else { 32 << 10 };
@@ -38,28 +33,43 @@ pub(crate) struct HeaderScan {
 }
 
 /// Visits the headers of one step in `snapshot`, and returns the cursor of the next step. `visit` may end the step
-/// early by returning false, but a step never ends between two keys that have the same position.
+/// early by returning false, but a step never ends between two keys that have the same position. `visit_damaged_hash` gets
+/// the engine key of each hash that has deadline elements although its header has no deadline.
 pub(crate) fn scan_headers(
     engine: &dyn Engine,
     (replica, snapshot): (ReplicaId, SnapshotId),
     step: HeaderScan,
     mut visit: impl FnMut(u64, &[u8], Header<'_>) -> bool,
+    mut visit_damaged_hash: impl FnMut(&[u8]),
 ) -> StorageResult<Option<u64>> {
     let range = layout::build_keyspace_range(replica, step.keyspace, step.cursor);
     let (mut visit_count, mut byte_count, mut last_position) = (0, 0, None);
     let (mut header_key, mut skipped_bytes, mut has_room) = (Vec::new(), 0, true);
+    let mut is_plain_hash = false;
     let mut visit_entry = |engine_key: &[u8], value: &[u8]| {
         byte_count += engine_key.len() + value.len();
         let Some((position, name)) = layout::decode_header_key(engine_key)? else {
             skipped_bytes += engine_key.len() + value.len();
             let is_large = skipped_bytes > MAX_SKIPPED_BYTES && !header_key.is_empty();
-            return Ok(is_large.then(|| Interruption::Seek(layout::build_prefix_end(&header_key))));
+            let element = engine_key.strip_prefix(&header_key[..]).and_then(|rest| rest.get(1..));
+            if is_plain_hash && element.is_some_and(|element| element >= FIELD_DEADLINES_START) {
+                is_plain_hash = false;
+                visit_damaged_hash(&header_key);
+            }
+            return Ok(is_large.then(|| {
+                Interruption::Seek(match is_plain_hash && element.is_some() {
+                    true => layout::build_element_key(&header_key, FIELD_DEADLINES_START),
+                    false => layout::build_prefix_end(&header_key).max(build_successor(engine_key)),
+                })
+            }));
         };
         let is_full = !has_room || visit_count >= step.header_count || byte_count >= step.byte_count;
         if last_position.replace(position).is_some_and(|last| last != position) && is_full {
             return Ok(Some(Interruption::Finish(position)));
         }
-        has_room &= visit(position, name, layout::decode_header(value)?);
+        let header = layout::decode_header(value)?;
+        is_plain_hash = header.object_type == ObjectType::Hash && header.value.is_empty();
+        has_room &= visit(position, name, header);
         (visit_count, skipped_bytes) = (visit_count + 1, 0);
         engine_key.clone_into(&mut header_key);
         Ok(None)
@@ -117,6 +127,14 @@ enum Interruption {
     Finish(u64),
 }
 
+/// Runs `read` on a snapshot of the latest state. A read without the snapshot may see an earlier or a later state.
+pub(crate) fn read_snapshot<T>(engine: &dyn Engine, read: impl FnOnce(SnapshotId) -> T) -> T {
+    let snapshot = engine.open_snapshot();
+    let result = read(snapshot);
+    engine.close_snapshot(snapshot);
+    result
+}
+
 /// Runs [`scan_headers`] on the latest state. The snapshot keeps it from displacing blocks in the engine's cache.
 fn scan_latest_headers(
     engine: &dyn Engine,
@@ -124,10 +142,7 @@ fn scan_latest_headers(
     step: HeaderScan,
     visit: impl FnMut(u64, &[u8], Header<'_>) -> bool,
 ) -> StorageResult<Option<u64>> {
-    let snapshot = engine.open_snapshot();
-    let result = scan_headers(engine, (replica, snapshot), step, visit);
-    engine.close_snapshot(snapshot);
-    result
+    read_snapshot(engine, |snapshot| scan_headers(engine, (replica, snapshot), step, visit, |_| {}))
 }
 
 /// Returns `header` without its value. That has the deadlines of the fields, so `expires_at` becomes the time at which the key is gone.
@@ -275,77 +290,9 @@ pub(crate) fn scan_keys(
     Ok(page)
 }
 
-/// A key that has expired in the engine, or has expired fields there.
-pub(crate) struct ExpiredKey {
-    pub keyspace: Keyspace,
-    pub name: Vec<u8>,
-    /// The version of the stored header.
-    pub version: Version,
-    /// Present unless the whole key has expired.
-    pub purge: Option<FieldPurge>,
-}
-
-impl ExpiredKey {
-    pub fn get_key(&self) -> Key<'_> {
-        Key { keyspace: self.keyspace, name: &self.name }
-    }
-}
-
-/// The result of one step of the sweep.
-pub(crate) struct SweepPage {
-    pub keyspace: Keyspace,
-    /// Each with its stored header. The cache may know of later writes to them.
-    pub expired_keys: Vec<(ExpiredKey, OwnedHeader)>,
-    /// The number of headers that were read.
-    pub header_count: usize,
-    /// The position of the next step, which is 0 after the last key.
-    pub next_cursor: u64,
-}
-
-/// Reads at most about `header_count` headers from `cursor` on, and returns those that have a deadline up to `time`.
-pub(crate) fn find_expired_keys(
-    engine: &dyn Engine,
-    replica: ReplicaId,
-    (keyspace, cursor): (Keyspace, u64),
-    header_count: usize,
-    time: WallTime,
-) -> StorageResult<SweepPage> {
-    let step =
-        HeaderScan { keyspace, cursor, header_count, byte_count: header_count * SWEEP_BYTES_PER_HEADER };
-    let (mut expired_keys, mut header_count) = (Vec::new(), 0);
-    let (mut purge_bytes, mut result) = (MAX_PURGE_BYTES_PER_STEP, Ok(()));
-    let next_cursor = scan_latest_headers(engine, replica, step, |position, name, header| {
-        header_count += 1;
-        if header.get_next_deadline().is_some_and(|deadline| deadline <= time) && result.is_ok() {
-            let key = Key { keyspace, name };
-            let mut purge =
-                FieldPurge::new(key, header, time, purge_bytes).filter(|_| !header.is_expired(time));
-            if let Some(purge) = &mut purge {
-                let mut header_key = Vec::new();
-                layout::write_header_key(&mut header_key, replica, key, position);
-                result = read_expired_fields(engine, &header_key, purge);
-                purge_bytes = purge.get_remaining_bytes();
-            }
-            let expired_key = ExpiredKey { keyspace, name: name.to_vec(), version: header.version, purge };
-            expired_keys.push((expired_key, OwnedHeader::new(header)));
-        }
-        expired_keys.len() < MAX_EXPIRED_KEYS_PER_STEP && purge_bytes > 0
-    })?;
-    result?;
-    Ok(SweepPage { keyspace, expired_keys, header_count, next_cursor: next_cursor.unwrap_or(0) })
-}
-
-/// Fills `purge` from the latest elements under `header_key`. If those are newer than its header, the cache has a newer one.
-fn read_expired_fields(engine: &dyn Engine, header_key: &[u8], purge: &mut FieldPurge) -> StorageResult<()> {
-    let range = purge.get_element_range();
-    let [start, end] =
-        [range.start, range.end].map(|element| layout::build_element_key(header_key, &element));
-    let scan = Scan { start: &start, end: &end, is_reverse: false, snapshot: None };
-    engine.scan_range(scan, &mut |key, _| purge.visit_element(&key[header_key.len() + 1..]))
-}
-
 #[cfg(test)]
 mod tests {
+    use rushkv_commands::Key;
     use rushkv_types::storage::WriteBatch;
 
     use super::*;

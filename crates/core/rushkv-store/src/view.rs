@@ -5,7 +5,9 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
-use rushkv_commands::{ElementScan, ElementVisitor, Header, Key, MemoryObserver, Miss, View};
+use rushkv_commands::{
+    ElementScan, ElementVisitor, Header, Key, MAX_ELEMENT_NAME_BYTES, MemoryObserver, Miss, View,
+};
 use rushkv_resp::limits::LimitError;
 use rushkv_types::Version;
 
@@ -227,6 +229,13 @@ impl<'a> CacheView<'a> {
     }
 }
 
+/// Returns the range of `scan`. Its bounds may come from a client, and a load stores them in the cache.
+#[inline]
+fn build_key_range(scan: ElementScan<'_>) -> KeyRange<'_> {
+    let [start, end] = [scan.start, scan.end].map(ElementScan::truncate_bound);
+    KeyRange { start, end: Some(end), is_reverse: scan.is_reverse }
+}
+
 impl View for CacheView<'_> {
     fn get_header(&self, key: Key<'_>) -> Result<Option<Header<'_>>, Miss> {
         self.charge_read(WORK_UNITS_PER_LOOKUP)?;
@@ -243,6 +252,9 @@ impl View for CacheView<'_> {
 
     fn get_element(&self, key: Key<'_>, element: &[u8]) -> Result<Option<&[u8]>, Miss> {
         self.charge_read(WORK_UNITS_PER_LOOKUP)?;
+        if element.len() > MAX_ELEMENT_NAME_BYTES {
+            return Ok(None);
+        }
         let point = match self.find_object(key) {
             Some(object) if self.sees_pending => object.get_pending_element(element),
             Some(object) => object.get_element(element),
@@ -276,7 +288,7 @@ impl View for CacheView<'_> {
         scan: ElementScan<'_>,
         visit: ElementVisitor<'_, 'b>,
     ) -> Result<(), Miss> {
-        let range = KeyRange { start: scan.start, end: Some(scan.end), is_reverse: scan.is_reverse };
+        let range = build_key_range(scan);
         let (mut visit_count, max_visit_count) = (0, scan.limit.min(self.remaining_work.get()));
         let mut count_visit = |element, value| {
             visit_count += 1;
@@ -330,11 +342,11 @@ impl View for CacheView<'_> {
 
     fn count_scanned_elements(&self, key: Key<'_>, scan: ElementScan<'_>) -> Result<u64, Miss> {
         let Some(count_loads) = self.count_loads else { return scan.count_visits(self, key) };
-        let (object, mut start, mut count) = (self.find_object(key), scan.start.to_vec(), 0);
+        let KeyRange { start, end, .. } = build_key_range(scan);
+        let (object, mut start, mut count) = (self.find_object(key), start.to_vec(), 0);
         loop {
             // The count is the same in both directions, and forward loads are cheaper.
-            let (range, old_count) =
-                (KeyRange { start: &start, end: Some(scan.end), is_reverse: false }, count);
+            let (range, old_count) = (KeyRange { start: &start, end, is_reverse: false }, count);
             let (scan_end, next_start) = count_loads.run_scan(|loads| {
                 let mut last_element = None;
                 let scan_end = self.scan_with_loads(loads, key, object, range, &mut |element, _| {

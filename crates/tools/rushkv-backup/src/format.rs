@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, bail, ensure};
 use ring::digest;
 use rushkv_commands::{EXPORT_COMMAND_NAMES, resolve_command};
+use rushkv_resp::limits::{MAX_KEY_BYTES, MAX_VALUE_BYTES};
 use rushkv_resp::{ParsedRequest, RequestParser, split_arguments};
 use rushkv_types::{PartitionId, Slot, Version, WallTime};
 use serde::{Deserialize, Serialize};
@@ -14,6 +15,8 @@ use serde::{Deserialize, Serialize};
 pub const FORMAT_VERSION: u64 = 1;
 const MANIFEST_FILE: &str = "manifest.json";
 const READ_BYTES: u64 = 1 << 20;
+/// The export of a log may have 256 values of the largest size in one command.
+const MAX_COMMAND_BYTES: usize = 257 * (MAX_VALUE_BYTES + MAX_KEY_BYTES);
 
 /// The description of a complete backup.
 #[derive(Serialize, Deserialize)]
@@ -98,7 +101,7 @@ pub async fn visit_commands(
         "{}: {size_bytes} bytes, expected {expected_bytes}",
         describe_damage()
     );
-    let (mut input, mut parser) = (Vec::new(), RequestParser::default());
+    let (mut input, mut parser) = (Vec::new(), create_parser());
     let mut hasher = digest::Context::new(&digest::SHA256);
     loop {
         let read_bytes = (&mut file).take(READ_BYTES).read_to_end(&mut input).with_context(describe_read)?;
@@ -119,6 +122,11 @@ pub async fn visit_commands(
     ensure!(sha256 == *expected, "{}: SHA-256 {sha256}, expected {expected}", describe_damage());
     ensure!(input.is_empty(), "{}: it ends inside a command", describe_damage());
     Ok(())
+}
+
+/// Returns a parser for [`parse_command`]. It accepts more than a server, because a restore divides large commands.
+pub fn create_parser() -> RequestParser {
+    RequestParser::new(MAX_COMMAND_BYTES)
 }
 
 /// Returns the slot and the length of the command at the start of `input`, or `None` if it is incomplete.

@@ -10,6 +10,7 @@ mod archive;
 mod create;
 mod format;
 mod point_in_time;
+mod replay;
 mod restore;
 mod superseded;
 mod workers;

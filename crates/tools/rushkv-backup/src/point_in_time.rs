@@ -12,7 +12,7 @@ use rushkv_archive::{KeySelection, RestorePlan};
 use rushkv_cli_support::admin_client::AdminClient;
 use rushkv_client::Client;
 use rushkv_proxy::Keyspace;
-use rushkv_resp::{RequestParser, encode_request, split_arguments};
+use rushkv_resp::{encode_request, split_arguments};
 use rushkv_store::ExportCursor;
 use rushkv_types::storage::{Engine, StorageResult};
 use rushkv_types::{
@@ -24,7 +24,7 @@ use serde::Serialize;
 use super::TransferLimits;
 use super::archive::{Archive, ArchiveOptions};
 use super::create::RETRY_TIMEOUT;
-use super::format::parse_command;
+use super::format::{create_parser, parse_command};
 use super::restore::{Batch, LOCK_KEY, advance_versions, execute_command};
 use super::workers::Workers;
 
@@ -247,7 +247,7 @@ impl Restore<'_> {
         let (mut cursor, mut reserved_keys) =
             (ExportCursor::new(REPLICA, engine.open_snapshot()), BTreeSet::new());
         while !cursor.is_finished() {
-            let (chunk, mut parser) = (cursor.read_chunk(&*engine, CHUNK_BYTES)?, RequestParser::default());
+            let (chunk, mut parser) = (cursor.read_chunk(&*engine, CHUNK_BYTES)?, create_parser());
             let mut commands = &chunk[..];
             while self.options.apply
                 && let Some((slot, length)) = parse_command(&mut parser, commands)?

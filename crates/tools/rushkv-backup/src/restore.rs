@@ -8,11 +8,13 @@ use rushkv_cli_support::admin_client::AdminClient;
 use rushkv_client::{Client, Request};
 use rushkv_proxy::Keyspace;
 use rushkv_resp::Reply;
+use rushkv_resp::limits::MAX_REQUEST_BYTES;
 use rushkv_types::{FeatureVersion, Slot, compute_slot, get_partition};
 use tokio::task::JoinSet;
 
 use super::create::RETRY_TIMEOUT;
 use super::format::{Manifest, visit_commands};
+use super::replay::{CommandAdapter, is_error_harmless};
 use super::workers::Workers;
 use super::{BackupOptions, print_summary};
 
@@ -145,6 +147,7 @@ pub(super) struct Batch {
     command_count: usize,
     name_bytes: usize,
     commands: Vec<u8>,
+    adapter: CommandAdapter,
 }
 
 impl Batch {
@@ -154,6 +157,19 @@ impl Batch {
 
     /// Appends `command`, after sending the earlier ones if it does not fit.
     pub async fn add_command(
+        &mut self,
+        client: &Client,
+        workers: &Workers,
+        slot: Slot,
+        command: &[u8],
+    ) -> anyhow::Result<()> {
+        for command in self.adapter.adapt_command(command) {
+            self.add_adapted_command(client, workers, slot, &command).await?;
+        }
+        Ok(())
+    }
+
+    async fn add_adapted_command(
         &mut self,
         client: &Client,
         workers: &Workers,
@@ -171,6 +187,7 @@ impl Batch {
             || self.name_bytes + name_bytes > BATCH_NAME_BYTES
             || self.command_count >= max_count
             || self.commands.len() >= max_bytes
+            || self.commands.len() + command.len() > MAX_REQUEST_BYTES / 2
         {
             self.send_commands(client, workers).await?;
         }
@@ -183,7 +200,8 @@ impl Batch {
 
     /// Executes the commands exactly once, and empties the batch.
     pub async fn send_commands(&mut self, client: &Client, workers: &Workers) -> anyhow::Result<()> {
-        let Self { slot, commands, .. } = std::mem::replace(self, Self::new(self.is_atomic));
+        let Self { slot, commands, adapter, .. } = std::mem::replace(self, Self::new(self.is_atomic));
+        self.adapter = adapter;
         if commands.is_empty() {
             return Ok(());
         }
@@ -191,7 +209,9 @@ impl Batch {
             Request { slot, is_write: true, is_transaction: true, commands: &commands, ..Request::default() };
         let reply = client.submit_request(request).await?.decode_reply().context("the reply is malformed")?;
         let replies = reply.as_array().unwrap_or(std::slice::from_ref(&reply));
-        if let Some(message) = replies.iter().find_map(Reply::as_error) {
+        if let Some(message) =
+            replies.iter().filter_map(Reply::as_error).find(|message| !is_error_harmless(message))
+        {
             bail!("a write to slot {slot} failed: {}", String::from_utf8_lossy(message));
         }
         workers.record_bytes(commands.len()).await

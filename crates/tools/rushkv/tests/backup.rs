@@ -13,7 +13,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use anyhow::ensure;
 use common::{BINARY, ClusterSettings, PlainClient, TIMEOUT, TestCluster, wait_until};
 use rushkv_client::{Client, ClientConfig, Transaction};
-use rushkv_resp::Reply;
+use rushkv_resp::{Reply, encode_request};
 use rushkv_types::{compute_slot, get_partition};
 use tokio::runtime::Runtime;
 
@@ -146,6 +146,45 @@ fn restores_every_key_to_a_cluster_of_another_size() {
     target.cluster.run_admin(&["verify"]).unwrap();
     let error = target.run_admin("restore", directory.path()).unwrap_err().to_string();
     assert!(error.contains(&format!("not empty: it has {} keys", keys.len())), "{error}");
+}
+
+#[test]
+fn restores_commands_that_a_server_would_refuse() {
+    let (database, directory) = (Database::start(3, 1), tempfile::tempdir().unwrap());
+    let (backup, value) = (directory.path().join("backup"), &vec![b'x'; 7 << 20][..]);
+    database.run_admin("backup", &backup).unwrap();
+    let pairs: Vec<_> = b"abcde".chunks(1).flat_map(|field| [field, value]).collect();
+    let mut commands = Vec::new();
+    encode_request(&mut commands, &[&[&b"XADD"[..], b"large", b"1-1"], &pairs[..]].concat());
+    encode_request(&mut commands, &[&[&b"HSET"[..], b"hash"], &pairs[..]].concat());
+    // The exports of logs and of salvaged replicas have such parts of streams.
+    for line in [
+        "XGROUP DELCONSUMER partial group consumer",
+        "XDEL partial 1-0",
+        "XSETID partial 2-0 ENTRIESADDED 2 MAXDELETEDID 1-0",
+        "XADD outdated 5-0 field value",
+        "XSETID outdated 2-0 ENTRIESADDED 2 MAXDELETEDID 0-0",
+    ] {
+        encode_request(&mut commands, &line.split(' ').collect::<Vec<_>>());
+    }
+    let (file, manifest_file) = (backup.join("partition-00000.resp"), backup.join("manifest.json"));
+    std::fs::write(&file, &commands).unwrap();
+    let checksum = Command::new("sha256sum").arg(&file).output().unwrap().stdout;
+    let mut manifest: serde_json::Value =
+        serde_json::from_slice(&std::fs::read(&manifest_file).unwrap()).unwrap();
+    manifest["partitions"][0]["size_bytes"] = commands.len().into();
+    manifest["partitions"][0]["sha256"] = str::from_utf8(&checksum[..64]).unwrap().into();
+    std::fs::write(manifest_file, manifest.to_string()).unwrap();
+
+    database.run_admin("restore", &backup).unwrap();
+    let entries = database.execute_command(&["XRANGE", "large", "-", "+"]);
+    let strings = entries.as_array().unwrap()[0].as_array().unwrap()[1].as_array().unwrap();
+    assert!(strings.iter().map(|string| string.as_bytes().unwrap()).eq(pairs), "the entry differs");
+    assert_eq!(database.execute_command(&["HLEN", "hash"]), Reply::Integer(5));
+    for (key, expected) in [("partial", b"2-0"), ("outdated", b"5-0")] {
+        assert_eq!(database.execute_command(&["RKV.XLASTID", key]).as_bytes(), Some(&expected[..]));
+        assert_eq!(database.execute_command(&["XINFO", "GROUPS", key]).as_array(), Some(&[][..]));
+    }
 }
 
 #[test]

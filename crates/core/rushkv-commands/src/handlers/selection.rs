@@ -1,7 +1,5 @@
 //! Ranges of a sorted set by rank, score or name, as scans over its score elements.
 
-use rushkv_resp::limits::MAX_KEY_BYTES;
-
 use crate::arguments::{parse_i64, parse_saturating_double};
 use crate::collection::{
     Collection, ElementName, SCORES_END, SCORES_START, ScoredMember, encode_score, encode_score_element,
@@ -54,8 +52,6 @@ fn parse_score_bound(argument: &[u8], is_max: bool) -> Result<u64> {
 }
 
 fn parse_name_bound(argument: &[u8], is_max: bool) -> Result<NameBound<'_>> {
-    // No member is longer than `MAX_KEY_BYTES`, so the prefix and one more byte select the same members.
-    let argument = &argument[..argument.len().min(MAX_KEY_BYTES + 2)];
     Ok(match (argument, is_max) {
         (b"-", _) => NameBound::Start,
         (b"+", _) => NameBound::End,

@@ -172,6 +172,18 @@ impl<'a> Stream<'a> {
         self.put_element(context, &join_name(ENTRY_PREFIX, &id.to_bytes()), &value, true)
     }
 
+    /// Adds `strings` to the stored entry `id`.
+    pub(crate) fn extend_entry(
+        &mut self,
+        context: &mut Context<'_>,
+        id: StreamId,
+        strings: &[&[u8]],
+    ) -> Result {
+        let mut value = self.get_entry(id)?.ok_or("ERR the stream has no entry with this id")?.to_vec();
+        strings.iter().for_each(|string| write_bytes(&mut value, string));
+        self.put_element(context, &join_name(ENTRY_PREFIX, &id.to_bytes()), &value, false)
+    }
+
     /// Deletes the stored entries `ids`. `first_id` is that of the first remaining entry.
     pub(crate) fn delete_entries(
         &mut self,

@@ -1,7 +1,7 @@
 //! The access of the change feed and of the archive to the committed entries of a primary.
 
 use rushkv_types::retention::{LogCursor, LogGap, LogRetention, RetentionPolicy};
-use rushkv_types::storage::SpaceLevel;
+use rushkv_types::storage::{SpaceLevel, is_continuation_payload};
 use rushkv_types::{Duration, EntryId, PartitionId};
 
 use super::Replicator;
@@ -27,7 +27,7 @@ pub enum LogProgress {
     Stored,
     /// It is from a later primary, or from another history if this primary is confirmed afterwards.
     Ahead,
-    /// It is from another history.
+    /// It is from another history, or does not end a write.
     Diverged,
 }
 
@@ -102,14 +102,22 @@ impl Replicator {
         if !map.contains_point(point) || recovery_epoch != state.recovery_epoch {
             return LogProgress::Diverged;
         }
+        let is_inside_write = || {
+            state
+                .log
+                .get_entry(entry.version + 1)
+                .is_some_and(|(_, payload)| is_continuation_payload(payload))
+        };
         match state.log.get_id(entry.version) {
             None if entry.version < state.log.get_base().version => LogProgress::Stored,
-            Some(own_entry) if own_entry == entry => match state.find_last_complete_version() {
-                version if version <= entry.version => LogProgress::UpToDate,
-                version => LogProgress::Recent(
-                    state.log.get_bytes_through(version) - state.log.get_bytes_through(entry.version),
-                ),
-            },
+            Some(own_entry) if own_entry == entry && !is_inside_write() => {
+                match state.find_last_complete_version() {
+                    version if version <= entry.version => LogProgress::UpToDate,
+                    version => LogProgress::Recent(
+                        state.log.get_bytes_through(version) - state.log.get_bytes_through(entry.version),
+                    ),
+                }
+            }
             _ => LogProgress::Diverged,
         }
     }

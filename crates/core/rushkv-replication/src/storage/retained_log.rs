@@ -13,6 +13,7 @@ use rushkv_types::history::HistoryPoint;
 use rushkv_types::retention::{LogCursor, LogGap, LogRetention};
 use rushkv_types::storage::{
     Engine, PartWriter, Scan, StorageError, StorageResult, get_replica_data_range, get_replica_range,
+    is_continuation_payload,
 };
 use rushkv_types::{EntryId, Epoch, ReplicaId, Version, WallTime};
 use serde::{Deserialize, Serialize};
@@ -190,7 +191,9 @@ impl RetainedLog {
                     return Ok(Err(LogGap::Trimmed));
                 }
                 for (epoch, payload) in entries {
-                    if previous.version == start.version && previous != start {
+                    if previous.version == start.version
+                        && (previous != start || is_continuation_payload(payload))
+                    {
                         return Ok(Err(LogGap::Diverged));
                     }
                     previous = EntryId { epoch, version: previous.version + 1 };

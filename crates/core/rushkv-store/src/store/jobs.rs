@@ -16,7 +16,8 @@ use crate::cache::Cache;
 use crate::load::{Load, Loaded};
 use crate::object::Workspace;
 use crate::partition::{Partition, Promotion, open_cache, replay_payloads};
-use crate::scan::{self, SweepPage};
+use crate::scan;
+use crate::sweep::SweepPage;
 use crate::{KeyPage, KeyScan, PayloadSource, StoreEvent, Ticket, UnappliedEntries};
 
 /// A key scan with a longer pattern may take seconds, so it must not occupy a thread that background work needs.
@@ -245,7 +246,7 @@ impl Store {
         host: &mut dyn Host,
         promotion: Promotion,
         ticket: Ticket,
-        page: SweepPage,
+        mut page: SweepPage,
     ) {
         let (id, mut interval) = (promotion.partition, self.settings.sweep_interval);
         if self.is_current(promotion) {
@@ -254,17 +255,16 @@ impl Store {
                 if !partition.is_open {
                     return 0;
                 }
-                for (expired_key, header) in page.expired_keys {
+                partition.sweep.record_page(&page);
+                for (expired_key, header) in page.expired_keys.drain(..) {
                     let (key, cache) = (expired_key.get_key(), &mut partition.cache);
                     Loaded::Header(Some(header), None).merge_into(cache, key, ticket, workspace);
-                    if cache
-                        .find_pending_header(key)
-                        .is_some_and(|header| header.version == expired_key.version)
-                    {
+                    if cache.find_pending_header(key).is_some_and(|header| {
+                        header.version == expired_key.version || expired_key.is_damaged()
+                    }) {
                         partition.expired_keys.push(expired_key);
                     }
                 }
-                partition.sweep_cursors[page.keyspace as usize] = page.next_cursor;
                 partition.expired_keys.len()
             });
             let waiter = get_partition_mut(&mut self.partitions, id).waiters.get_mut(&ticket);

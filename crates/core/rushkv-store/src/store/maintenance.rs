@@ -8,7 +8,8 @@ use rushkv_types::{Duration, Instant, PartitionId, WallTime};
 
 use super::jobs::{Completion, submit_job};
 use super::{Store, get_partition_mut};
-use crate::{Mode, Ticket, scan};
+use crate::sweep::{SweepStep, find_expired_keys};
+use crate::{Mode, Ticket};
 
 /// The number of buckets that eviction examines in one turn, which takes about 100 µs. It is four times as many
 /// while the cache exceeds its budget.
@@ -140,7 +141,7 @@ impl Store {
     /// Returns whether the sweep has read only a part of a keyspace that has keys with an expiry.
     fn is_pass_open(&self, (id, keyspace): (PartitionId, Keyspace)) -> bool {
         self.partitions.get(id.to_index()).and_then(Option::as_ref).is_some_and(|partition| {
-            partition.sweep_cursors[keyspace as usize] != 0
+            partition.sweep.cursors[keyspace as usize] != 0
                 && partition.cache.state.get_expiring_count(keyspace) > 0
         })
     }
@@ -186,7 +187,8 @@ impl Store {
                 continue;
             }
             self.sweep.step_count += 1;
-            let cursor = (keyspace, partition.sweep_cursors[keyspace as usize]);
+            let (cursor, audits_hashes) =
+                (partition.sweep.cursors[keyspace as usize], !partition.sweep.is_audited);
             let time = match keyspace {
                 Keyspace::Hidden => partition.record_horizon.begin_step(
                     state.time,
@@ -198,9 +200,10 @@ impl Store {
             };
             let ticket = self.begin_wait(id, None, 1);
             self.sweep.ticket = Some(ticket);
-            let header_count = self.settings.sweep_headers;
+            let (replica, header_count) = (promotion.replica, self.settings.sweep_headers);
+            let step = SweepStep { replica, keyspace, cursor, header_count, time, audits_hashes };
             submit_job(host, JobLane::Bulk, move |engine| {
-                let page = scan::find_expired_keys(engine, promotion.replica, cursor, header_count, time)?;
+                let page = find_expired_keys(engine, step)?;
                 Ok(Completion::Swept(promotion, ticket, page))
             });
             return Instant::NEVER;

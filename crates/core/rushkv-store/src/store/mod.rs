@@ -20,7 +20,7 @@ use std::sync::atomic::AtomicBool;
 
 use rushkv_commands::notifications::Event;
 use rushkv_commands::publications::Publication;
-use rushkv_commands::{Environment, Keyspace, MutationBuffer, Request, RequestBody};
+use rushkv_commands::{Environment, HashRepair, Keyspace, MutationBuffer, Request, RequestBody};
 use rushkv_types::driver::Host;
 use rushkv_types::{JobProgress, PartitionId, Random, Version, WallTime};
 
@@ -35,6 +35,7 @@ use crate::job_memory::JobMemory;
 use crate::object::Workspace;
 use crate::partition::{Partition, PreparedWrite, Promotion, Waiter, is_large_write};
 use crate::payload::{Mode, PartitionState};
+use crate::sweep::Cleanup;
 use crate::view::{CacheView, ViewLimits};
 use crate::{Call, Outcome, StoreEvent, StoreSettings, StoreStatistics, Ticket};
 
@@ -337,12 +338,17 @@ impl Store {
                 if is_notified {
                     self.publications.extend(Event::iter_expiry_events(key.name, &header));
                 }
-            } else if let Some(purge) = &expired_key.purge
+            } else if let Cleanup::Purge(purge) = &expired_key.cleanup
                 && header.version == expired_key.version
                 && purge.get_time() <= now
             {
                 purge.push_mutations(key, header, write_version, &mut self.mutations);
                 self.publications.extend(is_notified.then(|| Event::create_field_expiry(key.name)));
+            } else if let Cleanup::Repair(repair) = &expired_key.cleanup {
+                match header.version == expired_key.version {
+                    true => repair.push_mutations(key, header, write_version, &mut self.mutations),
+                    false => HashRepair::push_request(key, header, write_version, &mut self.mutations),
+                }
             }
         }
         let is_large = is_large_write(&self.mutations, self.settings.max_inline_work);

@@ -1,6 +1,7 @@
 //! Tests that drive a whole [`crate::Store`] the way a server does.
 
 mod backups;
+mod damaged_hashes;
 mod extreme_arguments;
 mod harness;
 mod host;

@@ -1014,16 +1014,38 @@ fn time_of_an_idle_server_follows_a_stop_of_the_monotonic_clocks() {
         let session = script.open_session(members[0]);
         script.run_for(3_000);
         script.inject_fault(&[MANAGERS, members].concat(), FaultKind::Suspend, 5_000);
-        // The stop is doubted for its length.
-        script.run_for(10_500);
-        script.send_lines(session, "TIME");
-        let Reply::Array(time) = script.read_session_reply(session) else { panic!("TIME returned no array") };
-        let Reply::Text(seconds) = &time[0] else { panic!("TIME returned {time:?}") };
-        let world = &script.simulation.world;
-        let expected_seconds = world.clocks[members[0]].read_wall(world.now) / 1_000;
-        assert!(
-            seconds.parse::<u64>().unwrap().abs_diff(expected_seconds) <= 1,
-            "TIME is {seconds}; expected {expected_seconds}"
-        );
+        // The stop is doubted for its length, which ends between the two readings.
+        for duration_ms in [8_000, 2_500] {
+            script.run_for(duration_ms);
+            script.send_lines(session, "TIME");
+            let Reply::Array(time) = script.read_session_reply(session) else {
+                panic!("TIME returned no array")
+            };
+            let Reply::Text(seconds) = &time[0] else { panic!("TIME returned {time:?}") };
+            let world = &script.simulation.world;
+            let expected_seconds = world.clocks[members[0]].read_wall(world.now) / 1_000;
+            assert!(
+                seconds.parse::<u64>().unwrap().abs_diff(expected_seconds) <= 1,
+                "TIME is {seconds}; expected {expected_seconds}"
+            );
+        }
+    });
+}
+
+#[test]
+fn ttl_is_refused_or_lasts_if_the_wall_clock_of_the_only_backup_stops_in_a_suspension() {
+    run_script(|script| {
+        let members = script.get_members();
+        script.inject_fault(&members[2..], CRASH, 60_000);
+        script.run_load(2_000);
+        script.inject_fault(&[&MANAGERS, &members[..2]].concat(), FaultKind::Suspend, 5_000);
+        script.run_for(4_999);
+        script.inject_fault(&members[1..2], FaultKind::ShiftWallClockMs(-5_000), 1_500);
+        script.run_for(1_000);
+        let session = script.open_session(script.get_primary());
+        let reply = script.execute_in_session(session, "SET {s}:lock owner EX 6");
+        script.run_for(if reply == "OK" { 5_000 } else { 10_000 });
+        assert!(reply == "OK" || reply == "TIMEDOUT", "SET returned {reply}");
+        assert_eq!(script.execute_command("EXISTS {s}:lock"), if reply == "OK" { "1" } else { "0" });
     });
 }

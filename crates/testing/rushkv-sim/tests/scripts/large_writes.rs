@@ -3,7 +3,9 @@
 use rushkv_check::history::Outcome;
 use rushkv_sim::driver::LinkEffect;
 use rushkv_sim::plan::{FaultKind, Plan};
-use rushkv_types::Version;
+use rushkv_types::feed::{FeedRequest, FeedStart, Subscription};
+use rushkv_types::retention::LogCursor;
+use rushkv_types::{EntryId, PartitionId, Version};
 
 use crate::backup_reads::time_command;
 use crate::harness::{CRASH, Script, run_adjusted_script};
@@ -261,4 +263,42 @@ fn long_read_passes_writes_that_wait_for_frozen_backups() {
             assert!(reply.contains("field79") && elapsed_ms <= 50, "{reply} after {elapsed_ms} ms");
         },
     );
+}
+
+#[test]
+fn feed_cursor_at_any_version_stops_no_server() {
+    for is_stored in [false, true] {
+        let adjust_plan = |plan: &mut Plan| {
+            adjust_plan(plan);
+            plan.tuning.checkpoint_interval_ms = if is_stored { 100 } else { 60_000 };
+        };
+        run_adjusted_script(adjust_plan, |script| {
+            script.simulation.enable_retention(u64::MAX).unwrap();
+            let (write, version) = start_large_write(script);
+            script.wait_for_reply(write);
+            script.execute_command("SET {s}:later 1");
+            script.run_for(1_500);
+            let primary = script.get_primary();
+            let replicator = script.simulation.cluster.get_replicator(primary).unwrap();
+            let cursor = replicator.get_commit_cursor(PartitionId(0));
+            for version in version.iter_through(cursor.entry.version + 1).chain([Version::NONE, Version::MAX])
+            {
+                let start =
+                    FeedStart::After(LogCursor { entry: EntryId { version, ..cursor.entry }, ..cursor });
+                let subscriptions = vec![Subscription { partition: PartitionId(0), id: 1, start }];
+                let (session, mut frames) = (script.open_session(primary), Vec::new());
+                // The first reply has only the topology.
+                for request in
+                    [FeedRequest { subscriptions, ..FeedRequest::default() }, FeedRequest::default()]
+                {
+                    rushkv_resp::encode_request(
+                        &mut frames,
+                        &[&b"RKV.CHANGES"[..], &request.encode_argument()],
+                    );
+                }
+                script.simulation.world.write_to_server(session, &frames);
+                script.assert_throughout(50, |script| script.find_replica(primary).is_some());
+            }
+        });
+    }
 }

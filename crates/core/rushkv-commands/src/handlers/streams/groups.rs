@@ -102,7 +102,16 @@ pub(crate) fn execute_xgroup(context: &mut Context<'_>, arguments: &[&[u8]]) -> 
 
 /// `RKV.XRESTORE key group record` sets one record of a group, and creates the stream, the group and the consumer if necessary.
 /// The record is `GROUP id entries_read`, `CONSUMER name seen_time active_time` or `PENDING name id time delivery_count`.
+///
+/// `RKV.XRESTORE key id FIELDS field value ...` adds fields to an entry that is too large for one request.
 pub(crate) fn execute_xrestore(context: &mut Context<'_>, arguments: &[&[u8]]) -> Result {
+    if arguments[3].eq_ignore_ascii_case(b"fields") && arguments.len().is_multiple_of(2) {
+        let mut stream = Stream::open(context, arguments[1])?.ok_or("ERR no such key")?;
+        stream.extend_entry(context, parse_id(arguments[2])?, &arguments[4..])?;
+        stream.save_header(context);
+        context.reply.write_ok();
+        return Ok(());
+    }
     let parse_number = |argument| parse_count(argument, 0, NOT_AN_INTEGER);
     let mut stream = match Stream::open(context, arguments[1])? {
         Some(stream) => stream,

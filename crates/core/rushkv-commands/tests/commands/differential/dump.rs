@@ -65,7 +65,9 @@ impl Comparison<'_> {
         for members in [&integers[..20], &integers[..60], &integers, &mixed, &long[..7], &long[7..], &many] {
             for name in ["SET", "RPUSH", "SADD", "HSET", "ZADD", "XADD"] {
                 self.assert_same_reply(&[b"DEL", b"key"]);
-                for (index, member) in members.iter().enumerate() {
+                // Valkey 9.1 misreads the standard encoding of this size in a stream. A test of `rushkv-rdb` checks its bytes.
+                let members = members.iter().filter(|member| name != "XADD" || member.len() != 16_378);
+                for (index, member) in members.enumerate() {
                     let operand = ["-inf", "1.5e-7", "3", "inf"][index % 4];
                     let id = format!("{}-*", 1 + index * index);
                     let operands = matches!(name, "HSET" | "ZADD" | "XADD").then_some(operand);

@@ -111,9 +111,11 @@ impl Server {
     ) -> CommandResult {
         match action {
             Action::None => {}
-            Action::Execute => {
-                execute_keyless_command(command, self.replicator.get_wall_time(self.now), &mut call.writer)
-            }
+            Action::Execute => execute_keyless_command(
+                command,
+                self.replicator.get_wall_clock().get_timestamp(self.now),
+                &mut call.writer,
+            ),
             Action::Commit(transaction) => transaction::run_exec(self, call, &transaction)?,
             Action::Watch(keys) => transaction::run_watch(self, call, keys)?,
             Action::Login(login) => client::run_login(self, call, login)?,
