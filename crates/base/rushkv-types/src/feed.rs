@@ -23,7 +23,7 @@ pub const FEED_HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
 pub enum FeedStart {
     /// After the last committed write.
     Latest,
-    /// Before the first retained write.
+    /// Before the first retained write. The first update has that cursor, and no writes.
     Earliest,
     /// After a cursor.
     After(LogCursor),

@@ -61,7 +61,22 @@ struct PartitionFeed {
     primaries: BTreeMap<Address, Epoch>,
     /// The server and the id of the current subscription.
     source: Option<(Address, u64)>,
-    has_gap: bool,
+    gap: Option<GapState>,
+}
+
+/// A gap is reported together with the point at which the partition can continue, so that [`FeedCore::skip_gap`] leaves no
+/// time in which writes could be trimmed unnoticed.
+#[derive(Clone, Copy)]
+enum GapState {
+    /// The subscription asks for the earliest retained write.
+    Resolving(LogGap),
+    Reported(FeedStart),
+}
+
+impl PartitionFeed {
+    fn has_cursor(&self) -> bool {
+        matches!(self.start, FeedStart::After(_))
+    }
 }
 
 /// An open connection.
@@ -81,6 +96,8 @@ pub struct FeedCore {
     disabled_addresses: BTreeSet<Address>,
     cluster: Option<ClusterId>,
     partitions: BTreeMap<PartitionId, PartitionFeed>,
+    /// The number of partitions whose first cursor is unknown. The others wait for them, because nobody takes events until then.
+    unresolved_count: usize,
     links: BTreeMap<Address, Link>,
     /// The links that may need a request.
     due_addresses: BTreeSet<Address>,
@@ -101,6 +118,7 @@ impl FeedCore {
             disabled_addresses: BTreeSet::new(),
             cluster: None,
             partitions: BTreeMap::new(),
+            unresolved_count: 0,
             links: BTreeMap::new(),
             due_addresses: BTreeSet::new(),
             last_subscription_id: 0,
@@ -117,13 +135,12 @@ impl FeedCore {
 
     /// Returns the point after the events that have been taken, once the start of every partition is known.
     pub fn get_cursor(&self) -> Option<FeedCursor> {
+        let cluster = self.cluster.filter(|_| self.unresolved_count == 0)?.to_string();
         let convert_start = |(&partition, feed): (_, &PartitionFeed)| match feed.taken_start {
-            FeedStart::Latest => None,
-            FeedStart::Earliest => Some((partition, None)),
-            FeedStart::After(cursor) => Some((partition, Some(cursor))),
+            FeedStart::After(cursor) => (partition, Some(cursor)),
+            FeedStart::Latest | FeedStart::Earliest => (partition, None),
         };
-        let partitions = self.partitions.iter().map(convert_start).collect::<Option<_>>()?;
-        Some(FeedCursor { cluster: self.cluster?.to_string(), partitions })
+        Some(FeedCursor { cluster, partitions: self.partitions.iter().map(convert_start).collect() })
     }
 
     /// Returns whether [`Self::take_events`] has events or a gap.
@@ -142,10 +159,12 @@ impl FeedCore {
         }
     }
 
-    /// Continues `partition` after a gap, with its earliest retained write.
+    /// Continues `partition` after a gap, with the earliest write that was retained when the gap was found.
     pub fn skip_gap(&mut self, partition: PartitionId) {
-        if let Some(feed) = self.partitions.get_mut(&partition).filter(|feed| feed.has_gap) {
-            (feed.start, feed.taken_start, feed.has_gap) = (FeedStart::Earliest, FeedStart::Earliest, false);
+        if let Some(feed) = self.partitions.get_mut(&partition)
+            && let Some(GapState::Reported(start)) = feed.gap
+        {
+            (feed.start, feed.taken_start, feed.gap) = (start, start, None);
             self.select_source(partition);
         }
     }
@@ -215,20 +234,48 @@ impl FeedCore {
                 FeedUpdate::Demoted => self.record_role(address, partition, None),
                 FeedUpdate::Writes { id, writes, cursor } if Some(id) == current_id => {
                     let events = decode_events(partition, writes).map_err(|error| describe_error(&error))?;
-                    if std::mem::replace(&mut feed.start, FeedStart::After(cursor)) == FeedStart::Latest {
-                        feed.taken_start = feed.start;
-                    }
-                    self.advanced_partitions.push(partition);
-                    self.events.extend(events);
+                    self.record_events(partition, events, cursor);
                 }
                 FeedUpdate::Gap(id, gap) if Some(id) == current_id => {
-                    (feed.source, feed.has_gap) = (None, true);
-                    self.gaps.push_back(FeedError::Gap { partition, gap });
+                    if feed.has_cursor() {
+                        feed.gap.get_or_insert(GapState::Resolving(gap));
+                    }
+                    feed.source = None;
+                    self.select_source(partition);
                 }
                 FeedUpdate::Writes { .. } | FeedUpdate::Gap(..) => {}
             }
         }
         Ok(true)
+    }
+
+    /// Records the next `events` of the current subscription to `partition`, which end at `cursor`.
+    fn record_events(&mut self, partition: PartitionId, events: Vec<ChangeEvent>, cursor: LogCursor) {
+        let feed = self.partitions.get_mut(&partition).expect("the partition is consumed");
+        // The first update has only the start. Before an upgrade is complete, a server may send the earliest writes with it.
+        let first_start = if events.is_empty() { FeedStart::After(cursor) } else { FeedStart::Earliest };
+        if let Some(GapState::Resolving(gap)) = feed.gap {
+            (feed.source, feed.gap) = (None, Some(GapState::Reported(first_start)));
+            return self.gaps.push_back(FeedError::Gap { partition, gap });
+        }
+        let had_cursor = feed.has_cursor();
+        feed.start = FeedStart::After(cursor);
+        self.advanced_partitions.push(partition);
+        self.events.extend(events);
+        if !had_cursor {
+            feed.taken_start = first_start;
+        }
+        if !had_cursor && self.unresolved_count > 0 {
+            (feed.source, self.unresolved_count) = (None, self.unresolved_count - 1);
+            if self.unresolved_count == 0 {
+                self.partitions
+                    .keys()
+                    .copied()
+                    .collect::<Vec<_>>()
+                    .into_iter()
+                    .for_each(|each| self.select_source(each));
+            }
+        }
     }
 
     fn apply_topology(
@@ -268,10 +315,11 @@ impl FeedCore {
                     taken_start: start,
                     primaries: BTreeMap::new(),
                     source: None,
-                    has_gap: false,
+                    gap: None,
                 },
             );
         }
+        self.unresolved_count = self.partitions.values().filter(|feed| !feed.has_cursor()).count();
         self.cluster = Some(cluster);
         Ok(())
     }
@@ -289,17 +337,17 @@ impl FeedCore {
     fn select_source(&mut self, partition: PartitionId) {
         let feed = self.partitions.get_mut(&partition).expect("the partition is consumed");
         let Some((address, _)) = feed.primaries.iter().max_by_key(|&(_, epoch)| epoch) else { return };
-        if feed.has_gap || feed.source.as_ref().is_some_and(|(source, _)| source == address) {
-            return;
-        }
+        let start = match feed.gap {
+            _ if feed.source.as_ref().is_some_and(|(source, _)| source == address) => return,
+            Some(GapState::Reported(_)) => return,
+            Some(GapState::Resolving(_)) => FeedStart::Earliest,
+            None if self.unresolved_count > 0 && feed.has_cursor() => return,
+            None => feed.start,
+        };
         self.last_subscription_id += 1;
         feed.source = Some((address.clone(), self.last_subscription_id));
         let link = self.links.get_mut(address).expect("a disconnection removes the roles of its server");
-        link.new_subscriptions.push(Subscription {
-            partition,
-            id: self.last_subscription_id,
-            start: feed.start,
-        });
+        link.new_subscriptions.push(Subscription { partition, id: self.last_subscription_id, start });
         self.due_addresses.insert(address.clone());
     }
 }

@@ -171,6 +171,10 @@ impl FeedConsumer {
                     world.count_probe("sim_feed_gap", 0, world.now);
                     self.gaps.push((partition, gap));
                     self.core.skip_gap(partition);
+                    if self.core.get_cursor().is_none_or(|cursor| cursor.partitions[&partition].is_none()) {
+                        let message = "the feed continues after a gap without a cursor".to_owned();
+                        return Err(create_violation(Some(partition), message));
+                    }
                 }
                 Err(error) => return Err(create_violation(None, error.to_string())),
             }

@@ -10,6 +10,8 @@ use rushkv_client::{ChangeFeed, ClientOptions, FeedCursor, FeedError, FeedOption
 use rushkv_types::PartitionId;
 use tokio::signal::unix::{SignalKind, signal};
 
+use crate::tracked_output::TrackedOutput;
+
 /// After a crash, the events of this much time are printed again.
 const SAVE_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -72,24 +74,31 @@ async fn print_feed(options: &ChangesOptions) -> anyhow::Result<()> {
         feed_options.cursor.as_ref().map(|cursor| cursor.partitions.clone()).unwrap_or_default();
     let mut feed = ChangeFeed::open(options.client.load_config()?, feed_options).await?;
     let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+    let mut output = BufWriter::new(TrackedOutput::open_stdout().context("cannot use standard output")?);
+    let progress = output.get_ref().get_progress();
+    // The cursor must not pass events that the reader has not received.
     let save_cursor = |feed: &ChangeFeed| {
         let (path, FeedCursor { cluster, partitions }) = (options.cursor.clone(), feed.get_cursor());
         let cursor = FeedCursor {
             cluster,
             partitions: other_partitions.clone().into_iter().chain(partitions).collect(),
         };
-        tokio::task::spawn_blocking(move || path.map_or(Ok(()), |path| write_cursor(&path, &cursor)))
+        let (progress, offset) = (progress.clone(), progress.get_written_bytes());
+        tokio::task::spawn_blocking(move || match path {
+            Some(path) if progress.wait_for_delivery(offset).context("cannot flush standard output")? => {
+                write_cursor(&path, &cursor)
+            }
+            _ => Ok(()),
+        })
     };
     save_cursor(&feed).await??;
-    let (mut output, mut saving, mut saved_at) =
-        (BufWriter::new(io::stdout().lock()), save_cursor(&feed), Instant::now());
+    let (mut saving, mut saved_at) = (save_cursor(&feed), Instant::now());
     let result = loop {
         let result = tokio::select! {
             result = feed.receive_events() => result,
             _ = interrupt.recv() => break Ok(()),
             _ = terminate.recv() => break Ok(()),
         };
-        // The cursor must not pass events that were not written.
         let written = match result {
             Ok(events) => write_lines(&mut output, &events),
             Err(FeedError::Gap { partition, gap }) if options.skip_gaps => {
@@ -104,15 +113,20 @@ async fn print_feed(options: &ChangesOptions) -> anyhow::Result<()> {
             }
             Err(error) => break Err(error.into()),
         };
-        match written {
-            Err(error) if error.kind() == ErrorKind::BrokenPipe => return saving.await?,
-            result => result.context("cannot write to standard output")?,
+        if let Err(error) = written {
+            progress.begin_shutdown();
+            saving.await??;
+            return match error.kind() {
+                ErrorKind::BrokenPipe => Ok(()),
+                _ => Err(error).context("cannot write to standard output"),
+            };
         }
         if saved_at.elapsed() >= SAVE_INTERVAL && saving.is_finished() {
             saving.await??;
             (saving, saved_at) = (save_cursor(&feed), Instant::now());
         }
     };
+    progress.begin_shutdown();
     saving.await??;
     save_cursor(&feed).await?.and(result)
 }

@@ -10,6 +10,7 @@ mod dev;
 mod node;
 mod sim;
 mod standby;
+mod tracked_output;
 
 use std::path::Path;
 use std::process::ExitCode;

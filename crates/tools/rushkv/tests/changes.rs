@@ -3,6 +3,7 @@
 mod common;
 
 use std::io::{BufRead, BufReader, Lines};
+use std::os::fd::{AsFd, OwnedFd};
 use std::path::Path;
 use std::process::{Child, ChildStdout, Command, Stdio};
 
@@ -15,6 +16,8 @@ use serde_json::{Value, json};
 struct Consumer {
     process: Child,
     lines: Lines<BufReader<ChildStdout>>,
+    /// A second descriptor of the pipe.
+    output: OwnedFd,
 }
 
 impl Consumer {
@@ -28,7 +31,9 @@ impl Consumer {
 
     fn spawn_command(command: &mut Command) -> Self {
         let mut process = command.stdout(Stdio::piped()).spawn().unwrap();
-        Self { lines: BufReader::new(process.stdout.take().unwrap()).lines(), process }
+        let stdout = process.stdout.take().unwrap();
+        let output = stdout.as_fd().try_clone_to_owned().unwrap();
+        Self { lines: BufReader::new(stdout).lines(), output, process }
     }
 
     /// Returns the next event without its position.
@@ -151,6 +156,43 @@ fn feed_has_each_permitted_write_once_across_restarts_and_reports_gaps() {
         Ok(())
     };
     wait_until(TIMEOUT, require_gap).unwrap();
+}
+
+fn start_small_cluster() -> SecureCluster {
+    let settings = ClusterSettings { server_count: 3, partition_count: 1, ..ClusterSettings::default() };
+    let cluster = SecureCluster::start(settings);
+    cluster.run_admin_line("changes enable").unwrap();
+    cluster
+}
+
+#[test]
+fn cursor_does_not_pass_the_events_that_are_still_in_the_pipe() {
+    let cluster = start_small_cluster();
+    let cursor = cluster.directory.path().join("cursor");
+    let consumer = Consumer::start(&cluster, "admin", &cursor, &[]);
+    cluster.execute_line("SET unread 1");
+    let require_output = || {
+        ensure!(rustix::io::ioctl_fionread(&consumer.output)? > 0, "the pipe is empty");
+        Ok(())
+    };
+    wait_until(TIMEOUT, require_output).unwrap();
+    consumer.stop_process();
+    cluster.execute_line("SET later 1");
+    assert_eq!(
+        Consumer::start(&cluster, "admin", &cursor, &[]).read_event(),
+        build_string_event("unread", "1")
+    );
+}
+
+#[test]
+fn first_cursor_of_a_feed_from_the_start_names_an_entry() {
+    let cluster = start_small_cluster();
+    let cursor = cluster.directory.path().join("cursor");
+    cluster.execute_line("SET unread 1");
+    let _consumer = Consumer::start(&cluster, "admin", &cursor, &["--from-start"]);
+    // A later start from a cursor without an entry could not notice that writes have been trimmed.
+    let saved_cursor: Value = serde_json::from_slice(&std::fs::read(&cursor).unwrap()).unwrap();
+    assert!(saved_cursor["partitions"]["0"].is_object(), "{saved_cursor}");
 }
 
 #[test]

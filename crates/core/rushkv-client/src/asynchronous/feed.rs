@@ -46,7 +46,7 @@ pub struct ChangeFeed {
 
 impl ChangeFeed {
     /// Connects to the cluster. The feed has every write that starts after this call returns. It fails if a partition has
-    /// no primary within the call timeout of `config`, unless `options` says where it starts.
+    /// no primary within the call timeout of `config`, unless `options` has its cursor.
     pub async fn open(config: ClientConfig, options: FeedOptions) -> Result<Self, FeedError> {
         config.discover_cluster().await.map_err(|error| FeedError::Refused(error.to_string()))?;
         let (event_sender, event_receiver) = unbounded_channel();
@@ -83,7 +83,8 @@ impl ChangeFeed {
         self.core.get_cursor().expect("an open feed has a cursor")
     }
 
-    /// Continues `partition` after [`FeedError::Gap`], with its earliest retained write.
+    /// Continues `partition` after [`FeedError::Gap`], with the earliest write that was retained at that error. If that has been
+    /// trimmed since, another gap follows.
     pub fn skip_gap(&mut self, partition: PartitionId) {
         self.core.skip_gap(partition);
     }

@@ -194,8 +194,9 @@ fn read_logs(
             continue;
         }
         let (mut reader, max_bytes) = (WriteReader::default(), free_bytes / remaining_count);
-        let start = log.visit_entries(engine, &mut |entry, payload| {
-            reader.push_bounded(entry, payload, max_bytes, |key| filter.is_selected(key))
+        let start = log.visit_entries(engine, &mut |entry, payload| match subscription.start {
+            FeedStart::Earliest => Ok(false),
+            _ => reader.push_bounded(entry, payload, max_bytes, |key| filter.is_selected(key)),
         })?;
         free_bytes = free_bytes.saturating_sub(reader.byte_count);
         results.push((subscription, Some(start.map(|start| (reader, start)))));
