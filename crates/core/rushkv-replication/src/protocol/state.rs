@@ -63,6 +63,8 @@ pub(crate) struct ReplicaState {
     pub failover_backoff: Backoff,
     pub digest: DigestState,
     pub size_bytes: u64,
+    /// The size of the payloads in its retained log at the latest checkpoint.
+    pub retained_bytes: u64,
     /// The reads that it has answered as a backup since the last report.
     pub backup_read_count: u64,
     /// Present while the server has a cache of this replica, and does not serve it as the primary.

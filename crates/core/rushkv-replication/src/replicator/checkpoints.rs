@@ -57,6 +57,7 @@ impl ReplicaState {
             committed_entries: self.log.get_range(self.applied_version, version),
             tail: self.log.get_range(version, self.log.get_last().version),
             needs_digest: digest_version.is_some(),
+            retained_bytes: Default::default(),
             extensions: self.extensions.clone(),
         })
     }
@@ -78,13 +79,13 @@ impl Replica {
 
 impl Replicator {
     pub(crate) fn capture_checkpoint(&mut self, log_position: LogPosition) -> Box<Checkpoint> {
-        let (mut updates, mut has_changes) = (Vec::new(), false);
+        let (retention, mut updates, mut has_changes) = (self.capture_retention(), Vec::new(), false);
         self.replicas.visit_all(|replica| {
             updates.extend(replica.state.capture_update());
             has_changes |= replica.state.is_dirty;
         });
         updates.sort_by_key(|update: &ReplicaUpdate| update.replica);
-        let (retention, context) = (self.capture_retention(), &mut self.context);
+        let context = &mut self.context;
         let state = &mut context.checkpoint;
         state.captured_bytes = std::mem::take(&mut state.logged_bytes);
         state.captured_at = context.clock.run_time;
@@ -194,7 +195,9 @@ impl Replicator {
             checkpoint.store_record.first_intact_incarnation == UNKNOWN_INCARNATION;
         context.checkpoint.stored_position = Some(checkpoint.store_record.log_position);
         let mut snapshots = snapshots.into_iter();
-        for &ReplicaUpdate { partition, replica: id, applied, needs_digest, .. } in &checkpoint.updates {
+        for update @ &ReplicaUpdate { partition, replica: id, applied, needs_digest, .. } in
+            &checkpoint.updates
+        {
             let version = applied.version;
             if needs_digest {
                 let snapshot = snapshots.next().expect("each digest has a snapshot");
@@ -204,6 +207,7 @@ impl Replicator {
             else {
                 continue;
             };
+            replica.state.retained_bytes = update.retained_bytes.get();
             // The replica may have restarted its log since the capture.
             replica.state.applied_version = replica.state.applying_version;
             if replica.state.cache.is_some() || replica.as_primary().is_some_and(|primary| primary.is_serving)

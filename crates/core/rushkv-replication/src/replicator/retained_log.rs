@@ -10,8 +10,24 @@ use crate::clock::RunTime;
 use crate::protocol::state::ReplicaState;
 use crate::storage::retained_log::{RetainedLog, RetentionUpdate, TRIM_DIVISOR};
 
-/// A disk that is low on space keeps this fraction of [`LogRetention::max_bytes`].
+/// All retained logs together take at most this fraction of the capacity of the disk.
+const CAPACITY_DIVISOR: u64 = 4;
+/// A disk that is low on space keeps this fraction of that, and of [`LogRetention::max_bytes`].
 const LOW_SPACE_DIVISOR: u64 = 8;
+/// A full disk keeps the entries of this many intervals of the archive, which may not have been uploaded yet.
+const FULL_DISK_INTERVAL_COUNT: u64 = 6;
+
+/// Returns the highest limit at which logs of the sizes `log_bytes` take at most `budget_bytes`, so that only the largest are trimmed.
+fn compute_log_limit(mut log_bytes: Vec<u64>, mut budget_bytes: u64) -> u64 {
+    log_bytes.sort_unstable();
+    for (remaining_count, byte_count) in (1..=log_bytes.len() as u64).rev().zip(log_bytes) {
+        if byte_count > budget_bytes / remaining_count {
+            return budget_bytes / remaining_count;
+        }
+        budget_bytes -= byte_count;
+    }
+    u64::MAX
+}
 
 /// When the retained logs of idle replicas were last trimmed, and to which bounds.
 #[derive(Default)]
@@ -37,22 +53,48 @@ impl Replicator {
         RetentionPolicy::read_from(self.context.log.map.select_latest(&self.context.map))
     }
 
-    pub(super) fn capture_retention(&self) -> Option<RetentionUpdate> {
-        let (context, bounds) = (&self.context, self.get_retention_policy()?.log);
-        let bounds = match context.checkpoint.disk_space.level {
-            SpaceLevel::Ample => bounds,
-            SpaceLevel::Low => bounds
-                .map(|bounds| LogRetention { max_bytes: bounds.max_bytes / LOW_SPACE_DIVISOR, ..bounds }),
-            SpaceLevel::Full => None,
+    fn get_space_divisor(&self) -> u64 {
+        if self.context.checkpoint.disk_space.level == SpaceLevel::Ample { 1 } else { LOW_SPACE_DIVISOR }
+    }
+
+    /// Returns the bounds of each log under `policy`, at the current level of disk space.
+    fn compute_bounds(&self, policy: RetentionPolicy) -> Option<LogRetention> {
+        let LogRetention { duration_ms, max_bytes } = policy.log?;
+        let duration_ms = match self.context.checkpoint.disk_space.level {
+            SpaceLevel::Full => {
+                duration_ms.min(policy.archive?.interval_ms.saturating_mul(FULL_DISK_INTERVAL_COUNT))
+            }
+            _ => duration_ms,
         };
-        let now = self.is_registered().then(|| self.get_wall_time(context.clock.now));
+        Some(LogRetention { duration_ms, max_bytes: max_bytes / self.get_space_divisor() })
+    }
+
+    /// Returns the bounds of the next checkpoint, and includes the replicas in it whose logs exceed them.
+    pub(super) fn capture_retention(&mut self) -> Option<RetentionUpdate> {
+        let mut bounds = self.compute_bounds(self.get_retention_policy()?);
+        if let Some((LogRetention { max_bytes, .. }, capacity_bytes)) =
+            bounds.as_mut().zip(self.context.checkpoint.disk_space.capacity_bytes)
+        {
+            let states =
+                self.replicas.iter().map(|replica| &replica.state).filter(|state| state.log_start.is_none());
+            let log_bytes = states.map(|state| {
+                let [applied_bytes, committed_bytes] = [state.applied_version, state.commit_version]
+                    .map(|version| state.log.get_bytes_through(version));
+                (state.retained_bytes + committed_bytes - applied_bytes).min(*max_bytes)
+            });
+            let budget_bytes = capacity_bytes / CAPACITY_DIVISOR / self.get_space_divisor();
+            *max_bytes = compute_log_limit(log_bytes.collect(), budget_bytes).min(*max_bytes);
+            self.replicas
+                .visit_all(|replica| replica.state.is_dirty |= replica.state.retained_bytes > *max_bytes);
+        }
+        let now = self.is_registered().then(|| self.get_wall_time(self.context.clock.now));
         Some(RetentionUpdate { bounds, now })
     }
 
     /// Includes the idle replicas in a checkpoint if the bounds have changed, or if a part of their logs may have expired.
     pub(super) fn trim_retained_logs(&mut self) {
-        let Some(RetentionUpdate { bounds, .. }) = self.capture_retention() else { return };
-        let now = self.context.get_run_time();
+        let Some(policy) = self.get_retention_policy() else { return };
+        let (bounds, now) = (self.compute_bounds(policy), self.context.get_run_time());
         let interval = bounds.map(|bounds| Duration::from_millis(bounds.duration_ms / TRIM_DIVISOR));
         let is_due = |(trimmed_at, old_bounds): (RunTime, _)| {
             old_bounds != bounds || interval.is_some_and(|interval| now - trimmed_at >= interval)
@@ -161,5 +203,17 @@ impl Replicator {
                 .log
                 .get_range(base.version, state.find_last_complete_version().max(base.version)),
         }))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn budget_trims_only_the_largest_logs() {
+        assert_eq!(compute_log_limit(vec![10, 500, 20], 530), u64::MAX);
+        assert_eq!(compute_log_limit(vec![10, 500, 20], 130), 100);
+        assert_eq!(compute_log_limit(vec![10, 500, 200], 130), 60);
     }
 }

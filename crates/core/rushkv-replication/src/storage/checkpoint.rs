@@ -1,6 +1,8 @@
 //! A checkpoint: one atomic engine write that applies the committed entries of all replicas, updates the catalog and
 //! deletes retired replicas.
 
+use std::cell::Cell;
+
 use crate::EntryRange;
 use crate::storage::catalog::{
     LogStart, ReplicaRecord, STORE_KEY, StoreRecord, build_replica_key, encode_large_record, encode_record,
@@ -30,6 +32,8 @@ pub(crate) struct ReplicaUpdate {
     pub committed_entries: EntryRange,
     pub tail: EntryRange,
     pub needs_digest: bool,
+    /// Writing the checkpoint sets it to the size of the retained log.
+    pub retained_bytes: Cell<u64>,
     pub extensions: Extensions,
 }
 
@@ -122,7 +126,12 @@ impl Checkpoint {
                         apply_payloads(engine, *replica, &payloads, writer)?;
                         let entries = (update.previously_applied, &update.committed_entries);
                         (self.retention.iter().filter(|_| update.log_start.is_none())).try_for_each(
-                            |retention| retention.write_entries(engine, *replica, entries, writer),
+                            |retention| {
+                                update
+                                    .retained_bytes
+                                    .set(retention.write_entries(engine, *replica, entries, writer)?);
+                                Ok(())
+                            },
                         )
                     }
                     ReplicaChange::Supersession(update) => {

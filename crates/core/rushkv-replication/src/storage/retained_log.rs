@@ -13,7 +13,7 @@ use rushkv_types::history::HistoryPoint;
 use rushkv_types::retention::{LogCursor, LogGap, LogRetention};
 use rushkv_types::storage::{
     Engine, PartWriter, Scan, StorageError, StorageResult, get_replica_data_range, get_replica_range,
-    is_continuation_payload,
+    is_continuation_payload, is_continued_payload,
 };
 use rushkv_types::{EntryId, Epoch, ReplicaId, Version, WallTime};
 use serde::{Deserialize, Serialize};
@@ -25,7 +25,7 @@ const BLOCK_BYTES: usize = 64 << 10;
 /// A trim deletes about this fraction of the bounds, because each range deletion burdens the engine.
 pub(crate) const TRIM_DIVISOR: u64 = 8;
 
-/// The end of the entries of a checkpoint, which is also the end of a write and of a block.
+/// The end of a write, at which the log can be trimmed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 struct Mark {
     entry: EntryId,
@@ -68,24 +68,25 @@ pub(crate) struct RetentionUpdate {
 }
 
 impl RetentionUpdate {
-    /// Appends `entries`, which follow `previous`, to the retained log of `replica`, and trims it.
+    /// Appends `entries`, which follow `previous`, to the retained log of `replica`, trims it, and returns the size of its payloads.
     pub fn write_entries(
         &self,
         engine: &dyn Engine,
         replica: ReplicaId,
         (previous, entries): (EntryId, &EntryRange),
         writer: &mut PartWriter<'_>,
-    ) -> StorageResult<()> {
+    ) -> StorageResult<u64> {
         let old_marks = read_marks(engine, replica)?;
         let Some(bounds) = self.bounds else {
             if !old_marks.is_empty() {
                 writer.delete_range(build_index_key(replica)..get_replica_range(replica).end);
             }
-            return Ok(());
+            return Ok(0);
         };
         let marks = self.advance_marks(old_marks.clone(), bounds, previous, entries);
+        let retained_bytes = marks[marks.len() - 1].total_bytes - marks[0].total_bytes;
         if marks == old_marks {
-            return Ok(());
+            return Ok(retained_bytes);
         }
         let first_version = marks[0].entry.version;
         if old_marks.first().is_some_and(|mark| mark.entry.version < first_version) {
@@ -96,6 +97,7 @@ impl RetentionUpdate {
         let mut value = Vec::new();
         append_value(&mut value, &marks);
         writer.push_operation(&[&build_index_key(replica)], Some(&value))?;
+        let previous = if first_version > previous.version { marks[0].entry } else { previous };
         let (mut block, mut byte_count) = (Block { previous, entries: Vec::new() }, 0);
         for (entry, payload) in entries.iter_entries().filter(|(entry, _)| entry.version > first_version) {
             block.entries.push((entry.epoch, Bytes::new(payload)));
@@ -108,7 +110,7 @@ impl RetentionUpdate {
                 (block.previous, byte_count) = (entry, 0);
             }
         }
-        Ok(())
+        Ok(retained_bytes)
     }
 
     fn advance_marks(
@@ -124,8 +126,14 @@ impl RetentionUpdate {
         }
         marks.iter_mut().for_each(|mark| mark.time = mark.time.or(self.now));
         let mut end = marks[marks.len() - 1];
+        let first_bytes = marks[0].total_bytes;
+        // The size bound falls when other replicas grow, so a log that is far below it needs close marks too.
+        let exceeds_size = |start: &Mark, end: &Mark| {
+            let log_bytes = (end.total_bytes - first_bytes).max(BLOCK_BYTES as u64 * TRIM_DIVISOR);
+            end.total_bytes - start.total_bytes >= log_bytes.min(bounds.max_bytes) / TRIM_DIVISOR
+        };
         let exceeds_fraction = |start: &Mark, end: &Mark| {
-            end.total_bytes - start.total_bytes >= bounds.max_bytes / TRIM_DIVISOR
+            exceeds_size(start, end)
                 || end
                     .time
                     .zip(start.time)
@@ -133,12 +141,13 @@ impl RetentionUpdate {
         };
         for (entry, payload) in entries.iter_entries() {
             end = Mark { entry, time: self.now, total_bytes: end.total_bytes + payload.len() as u64 };
-        }
-        if end.entry != previous {
-            if matches!(&marks[..], [.., start, _] if !exceeds_fraction(start, &end)) {
-                marks.pop();
+            let is_last = entry.version == entries.get_last_version();
+            if is_last || (!is_continued_payload(payload) && exceeds_size(&marks[marks.len() - 1], &end)) {
+                if matches!(&marks[..], [.., start, _] if !exceeds_fraction(start, &end)) {
+                    marks.pop();
+                }
+                marks.push(end);
             }
-            marks.push(end);
         }
         let is_expired = |mark: &Mark| {
             self.now.zip(mark.time).is_some_and(|(now, time)| now.saturating_sub(time) > bounds.duration_ms)
@@ -255,6 +264,33 @@ mod tests {
     fn log_keeps_its_duration_and_at_most_an_eighth_more() {
         let versions = list_mark_versions(LogRetention { duration_ms: 80_000, max_bytes: u64::MAX }, 1_000);
         assert!((909..=920).contains(&versions[0]) && versions.len() < 20, "{versions:?}");
+    }
+
+    /// Returns the first retained version after one checkpoint of 1,000 entries of 10 kB, and one without entries.
+    fn find_first_version(max_bytes: [u64; 2]) -> u64 {
+        let mut log = EntryLog::default();
+        let start = log.get_last();
+        (0..1_000).for_each(|_| _ = log.push_entry(Epoch::FIRST, &[0; 10_000]));
+        let marks = [start, log.get_last()].into_iter().zip(max_bytes).fold(
+            Vec::new(),
+            |marks, (previous, max_bytes)| {
+                let bounds = LogRetention { duration_ms: u64::MAX, max_bytes };
+                let entries = log.get_range(previous.version, log.get_last().version);
+                RetentionUpdate { bounds: Some(bounds), now: Some(0) }
+                    .advance_marks(marks, bounds, previous, &entries)
+            },
+        );
+        marks[0].entry.version.0
+    }
+
+    #[test]
+    fn checkpoint_above_the_size_bound_keeps_its_latest_entries() {
+        assert!((200..=300).contains(&find_first_version([8_000_000; 2])));
+    }
+
+    #[test]
+    fn lower_size_bound_keeps_the_latest_entries() {
+        assert!((500..=625).contains(&find_first_version([u64::MAX, 5_000_000])));
     }
 
     #[test]

@@ -201,6 +201,7 @@ fn build_update(partition: PartitionId, replica: &RecoveredReplica) -> ReplicaUp
         committed_entries: replica.log.get_range(applied.version, applied.version),
         tail: replica.log.get_range(applied.version, replica.log.get_last().version),
         needs_digest: false,
+        retained_bytes: Default::default(),
         extensions: replica.extensions.clone(),
     }
 }

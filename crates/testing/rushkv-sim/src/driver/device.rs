@@ -6,7 +6,7 @@ use std::cell::{Cell, RefCell};
 use rushkv_store::MemoryEngine;
 use rushkv_types::Random;
 use rushkv_types::storage::{
-    Disk, Engine, PartSource, Scan, SnapshotId, Storage, StorageError, StorageResult, WriteBatch,
+    Disk, DiskSpace, Engine, PartSource, Scan, SnapshotId, Storage, StorageError, StorageResult, WriteBatch,
 };
 
 use super::filesystem::Filesystem;
@@ -40,6 +40,8 @@ pub struct Device {
     pub padding: Option<Padding>,
     /// While set, writes that allocate space fail with [`StorageError::NoSpace`].
     pub is_full: Cell<bool>,
+    /// The measurement that the node receives. It does not follow the stored data.
+    pub space: DiskSpace,
     /// Makes the next sync fail.
     pub has_pending_sync_error: Cell<bool>,
     /// Makes the next engine read fail.

@@ -11,7 +11,7 @@ use rushkv_types::driver::{
     ConnectionId, Event, FrameLane, Host, Job, JobLane, JobOutput, MAX_FRAME_BYTES, Node, ScanJob,
     ScanOutcome,
 };
-use rushkv_types::storage::Engine;
+use rushkv_types::storage::{DiskSpace, Engine};
 use rushkv_types::{Duration, Instant, LARGE_OUTPUT_BYTES, WallTime, prefetch_value};
 
 use super::machine::Input;
@@ -52,6 +52,7 @@ pub struct Turn {
     start_time: Time,
     /// The number of accounted bytes for each byte of a bulk frame.
     bulk_scale: u64,
+    disk_space: DiskSpace,
     deadline: Instant,
     effects: Vec<(Time, Effect)>,
     /// The time that the turn has spent on reading from clients, and its limit.
@@ -100,6 +101,7 @@ impl World {
         turn.cached_engine = is_cached.then(|| machine.device.copy_readable_engine()).flatten();
         // The final reads enlarge the buffers.
         turn.hardware.socket_buffer_bytes = self.hardware.socket_buffer_bytes;
+        turn.disk_space = machine.device.space;
         turn.bulk_scale = machine.device.padding.map_or(1, |padding| padding.scale);
         turn
     }
@@ -229,6 +231,7 @@ impl Turn {
             clock: Clock::default(),
             start_time: 0,
             bulk_scale: 1,
+            disk_space: DiskSpace::default(),
             deadline: Instant::ZERO,
             effects: Vec::new(),
             client_time: 0,
@@ -423,6 +426,10 @@ impl Host for Turn {
 
     fn read_wall_clock(&mut self) -> WallTime {
         self.clock.read_wall(self.cursor)
+    }
+
+    fn get_disk_space(&mut self) -> DiskSpace {
+        self.disk_space
     }
 
     fn read_cpu_time(&mut self) -> Option<Duration> {

@@ -4,7 +4,7 @@ use rushkv_manager::admin::AdminRequest;
 use rushkv_sim::driver::MILLISECOND;
 use rushkv_types::PartitionId;
 use rushkv_types::retention::{ArchivePolicy, LogGap};
-use rushkv_types::storage::{Scan, get_replica_data_range, get_replica_range};
+use rushkv_types::storage::{DiskSpace, Scan, SpaceLevel, get_replica_data_range, get_replica_range};
 
 use crate::harness::{POWER_LOSS, Script, run_adjusted_script, run_script};
 
@@ -69,6 +69,36 @@ fn retained_log_is_bounded_and_is_deleted_when_the_feed_is_off() {
             script.wait_until(|script| measure_retained_bytes(script) == 0);
         },
     );
+}
+
+fn set_disk_space(script: &mut Script, space: DiskSpace) {
+    for machine in script.get_members() {
+        script.simulation.world.machines[machine].device.space = space;
+    }
+}
+
+#[test]
+fn retained_logs_take_at_most_a_quarter_of_the_disk() {
+    let script = &mut Script::start_cluster(1, |plan| plan.tuning.checkpoint_interval_ms = 100);
+    set_disk_space(script, DiskSpace { capacity_bytes: Some(128 << 10), ..DiskSpace::default() });
+    script.simulation.enable_retention(u64::MAX).unwrap();
+    (0..40).for_each(|_| _ = script.execute_command(&format!("SET key {}", "v".repeat(4_000))));
+    script.run_for(1_000);
+    assert!((24 << 10..33 << 10).contains(&measure_retained_bytes(script)));
+}
+
+#[test]
+fn full_disk_keeps_the_entries_that_the_archive_has_not_uploaded() {
+    let script = &mut Script::start_cluster(1, |plan| plan.tuning.checkpoint_interval_ms = 100);
+    script.simulation.enable_retention(u64::MAX).unwrap();
+    script.simulation.enable_archive(ArchivePolicy { retention_ms: 600_000, interval_ms: 2_000 }).unwrap();
+    script.wait_for_probe("server_archive_snapshot_written");
+    script.run_load(3_000);
+    set_disk_space(script, DiskSpace { level: SpaceLevel::Full, ..DiskSpace::default() });
+    script.run_for(5_000);
+    let (progress, listing) = script.simulation.read_archive(PartitionId(0)).unwrap();
+    assert_eq!(listing.list_ranges(&progress).len(), 1);
+    assert_eq!(script.count_probe("server_archive_snapshot_written"), 1);
 }
 
 #[test]
