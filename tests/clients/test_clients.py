@@ -220,6 +220,10 @@ class StockClientTest(unittest.TestCase):
         numbers = json.loads(process.communicate()[0])["numbers"]
         self.assertEqual(numbers, sorted(numbers), "the writes were reordered")
 
+    def test_pipeline_of_ioredis_at_a_replica_reads_its_own_write(self) -> None:
+        self.cluster.run_admin("balance", "pause")
+        self.assertEqual(self.start_program("ioredis-replica-pipeline").communicate()[0], "[]\n")
+
     def test_replica_only_reads_of_ioredis_reach_the_primary_if_they_need_it(self) -> None:
         self.assertEqual(self.start_program("ioredis-replica-script").communicate()[0], "1\n")
 

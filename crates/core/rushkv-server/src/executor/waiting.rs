@@ -111,6 +111,8 @@ struct Sequence {
     /// The requests that wait for the parked head or the held reads, in order.
     followers: VecDeque<ParkedRequest>,
     following_write_count: usize,
+    /// The arrival of the latest reply to a request that another server has executed. It precedes all parked requests of its slot.
+    remote_reply_at: Arrival,
 }
 
 impl Sequence {
@@ -235,6 +237,24 @@ impl WaitingRequests {
             is_any_uncommitted: sequence.uncommitted_count > 0,
             has_following_write: sequence.has_write_after(origin.destination),
         })
+    }
+
+    /// Makes the parked requests of the connection of `origin` in `partition` need a confirmation from after `now`, at which
+    /// another server's reply to an earlier request has arrived.
+    pub(crate) fn record_remote_reply(&mut self, origin: Origin, partition: PartitionId, now: Arrival) {
+        self.update_sequence(origin, partition, |sequence| sequence.remote_reply_at = now);
+    }
+
+    /// Applies [`Self::record_remote_reply`] to the parked request of `header`.
+    #[inline]
+    fn follow_remote_replies(&self, header: &mut RequestHeader) {
+        if header.origin.is_ordered()
+            && let Some(sequence) = self.sequences.get(&(header.origin.connection, header.partition))
+            && sequence.remote_reply_at.round >= header.ready_at.round
+            && sequence.remote_reply_at.time >= header.ready_at.time
+        {
+            header.ready_at = sequence.remote_reply_at;
+        }
     }
 
     #[inline]
@@ -678,6 +698,7 @@ impl Server {
         previous_wait: Option<Wait>,
     ) {
         self.exclude_ready_time(&mut request);
+        self.waiting.follow_remote_replies(&mut request.header);
         let (start, origin, limits) = (self.now, request.header.origin, self.clients.limits);
         let Some(connection) = self.clients.modify_connection(origin.connection) else {
             return self.release_request(&request);

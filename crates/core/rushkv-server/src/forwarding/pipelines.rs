@@ -79,6 +79,8 @@ struct Rejection {
     has_write: bool,
     /// The request and the time of the latest retryable error, apart from those that the rejection itself has caused.
     latest_error: Option<(PipelinePosition, Instant)>,
+    /// The time of the first refusal that the rejection has caused since that error.
+    refusing_since: Option<Instant>,
     /// For [`RetryStyle::Unknown`], the number and the checksum of the first refused request of the latest bursts since then.
     burst_starts: [Option<(u64, u32)>; MAX_BURST_START_COUNT],
 }
@@ -213,6 +215,7 @@ impl Pipelines {
             first_repeated_number: u64::MAX,
             has_write: false,
             latest_error: None,
+            refusing_since: None,
             burst_starts: Default::default(),
         });
         (rejection.burst, rejection.is_repeated) = (self.burst, is_repeated || follows_repeated_request);
@@ -220,8 +223,8 @@ impl Pipelines {
         if is_repeated {
             rejection.first_repeated_number = rejection.first_repeated_number.min(position.number);
             if !follows_repeated_request {
-                (rejection.latest_error, rejection.burst_starts) =
-                    (Some((position, now)), Default::default());
+                (rejection.latest_error, rejection.refusing_since, rejection.burst_starts) =
+                    (Some((position, now)), None, Default::default());
             }
         }
     }
@@ -239,7 +242,11 @@ impl Pipelines {
         style: RetryStyle,
         now: Instant,
     ) -> bool {
-        let latest_error = self.rejections.get(&position.slot).and_then(|each| each.latest_error);
+        let Some(rejection) = self.rejections.get(&position.slot) else { return false };
+        // The burst of a client that keeps the socket full never ends.
+        if rejection.refusing_since.is_some_and(|time| now - time >= MAX_PIPELINE_DURATION) {
+            return false;
+        }
         let may_continue = |(rejected, time): (PipelinePosition, Instant)| {
             now - time < MAX_PIPELINE_DURATION
                 && match style {
@@ -248,7 +255,7 @@ impl Pipelines {
                     RetryStyle::Immediate => false,
                 }
         };
-        self.follows_rejection_in_burst(position) || latest_error.is_some_and(may_continue)
+        self.follows_rejection_in_burst(position) || rejection.latest_error.is_some_and(may_continue)
     }
 
     /// Returns whether the request at `position` is a write, or follows a rejected one of its slot.
@@ -300,9 +307,15 @@ impl Pipelines {
         self.rejections.contains_key(&slot)
     }
 
-    /// Records that the primary refuses a request for `slot` only because of the rejection of an earlier one.
-    pub(super) fn extend_rejection(&mut self, slot: Slot) {
-        self.rejections.entry(slot).and_modify(|each| (each.burst, each.is_repeated) = (self.burst, true));
+    /// Records that the primary refuses the request at `position` only because of the rejection of an earlier one.
+    pub(super) fn extend_rejection(&mut self, position: PipelinePosition, now: Instant) {
+        let Some(rejection) = self.rejections.get_mut(&position.slot) else { return };
+        // The bursts that arrive while the request is held are not part of its own.
+        if position.count_bursts_since(rejection.burst) > 0 {
+            rejection.burst = position.burst;
+        }
+        rejection.is_repeated = true;
+        rejection.refusing_since.get_or_insert(now);
     }
 
     /// Records that this server serves `slot` again.

@@ -127,7 +127,7 @@ impl Server {
             return Break(None);
         }
         let has_overlapped = pipelines.has_overlapped;
-        pipelines.extend_rejection(slot);
+        pipelines.extend_rejection(position, self.now);
         if self.redirect_if_isolated(host, header) {
             return Break(None);
         }
@@ -186,8 +186,8 @@ impl Server {
         let Some(pipelines) = self.get_pipelines(origin).filter(|_| self.can_forward(host, request)) else {
             return false;
         };
-        if self.is_replica_read(&request.header) {
-            // After `MOVED`, the library would choose a replica again.
+        if self.is_replica_request(host, &request.header) {
+            // After `MOVED`, the library would choose a replica again, or split its pipeline among the members.
             return true;
         }
         if pipelines.has_rejection(slot) {
@@ -246,10 +246,10 @@ impl Server {
             && !self.is_draining()
     }
 
-    /// Returns whether the client has sent the read of `header` to this server as to one of the replicas in the slot map.
-    fn is_replica_read(&self, header: &RequestHeader) -> bool {
+    /// Returns whether the client has sent the request of `header` to this server as to one of the replicas in the slot map.
+    fn is_replica_request(&self, host: &mut dyn Host, header: &RequestHeader) -> bool {
         let mut members = self.replicator.get_map().partitions[header.partition].iter_full_members();
-        header.origin.read_mode == ReadMode::Spread
+        (header.origin.read_mode == ReadMode::Spread || host.is_replica_port(header.origin.connection))
             && members.any(|member| member == self.replicator.get_member())
     }
 

@@ -367,6 +367,7 @@ impl Server {
                 Ok(reply) => self.send_reply(host, origin, Version::NONE, &reply),
                 Err(error) => self.report_forwarding_failure(host, origin, partition, &error),
             }
+            self.waiting.record_remote_reply(origin, partition, self.replicator.get_arrival(self.now));
             if is_slot_idle {
                 self.waiting.wake_whole_queue(Wait::Forwarding(partition));
             }

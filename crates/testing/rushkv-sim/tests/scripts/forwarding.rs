@@ -298,6 +298,24 @@ fn new_primary_refuses_the_rest_of_an_unnamed_pipeline_after_any_pause_until_a_r
 }
 
 #[test]
+fn new_primary_serves_a_redirected_connection_that_is_never_silent() {
+    // With the second text, each read ends within a request, so the burst never ends either.
+    for (prefix, text) in [("", "INCR {a}\n"), ("INCR ", "{a}\nINCR ")] {
+        let script = &mut Script::start_cluster(1, |_| {});
+        let session = redirect_before_failover(script, "");
+        script.simulation.world.write_to_server(session, prefix.as_bytes());
+        for _ in 0..400 {
+            script.simulation.world.write_to_server(session, text.as_bytes());
+            script.run_for(20);
+        }
+        let replies: Vec<_> = (0..400).map(|_| script.read_session_text(session)).collect();
+        let refused_count = replies.iter().take_while(|reply| *reply == "TIMEDOUT").count();
+        assert!(refused_count <= 250, "{refused_count} requests were refused");
+        assert_eq!(replies[399], (400 - refused_count).to_string());
+    }
+}
+
+#[test]
 fn redirected_unnamed_pipeline_ends_at_a_transaction_behind_a_silence() {
     let script = &mut Script::start_cluster(1, |_| {});
     let session = redirect_before_failover(script, "");
@@ -580,6 +598,23 @@ fn replica_read_sees_the_forwarded_write_of_its_pipeline_and_reaches_the_primary
         let session = script.open_session(script.get_members()[1]);
         script.execute_in_session(session, "READONLY");
         assert_eq!(script.execute_in_session(session, "EVAL_RO return(7) 1 {a}"), "7");
+    });
+}
+
+#[test]
+fn replica_read_that_outwaits_the_forwarded_write_of_its_pipeline_sees_that_write() {
+    run_script(|script| {
+        let [primary, backup, _] = script.get_members();
+        let (direct_session, session) = (script.open_session(primary), script.open_session(backup));
+        script.execute_in_session(direct_session, "SETRANGE {b} 600000 x");
+        assert_eq!(execute_pipeline(script, session, "READONLY\nEXISTS {a}"), ["OK", "0"]);
+        // The replies for `{b}` fill the output, so the last read resumes only after the reply to the write. That can
+        // arrive without the announcement of its commit.
+        script.impair_link(&[primary], &[backup], LinkEffect::LosePercent(10), 5_000);
+        for round in 1..=40 {
+            let replies = execute_pipeline(script, session, "INCR {a}\nGET {b}\nGET {b}\nGET {a}");
+            assert_eq!([&replies[0], &replies[3]], [&round.to_string(); 2]);
+        }
     });
 }
 
