@@ -8,10 +8,10 @@ use std::future::poll_fn;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::task::Poll;
 
-use rushkv_client::{CallError, Cause, Client, Request};
+use rushkv_client::{CallError, Cause, Client, Delivery, Request};
 use rushkv_commands::{Command, resolve_command};
 use rushkv_resp::{Protocol, ReplyWriter, split_arguments};
-use rushkv_types::{Slot, Version};
+use rushkv_types::Slot;
 use tokio::time::Instant;
 
 use super::{CommandResult, convert_call_error};
@@ -19,6 +19,7 @@ use super::{CommandResult, convert_call_error};
 /// The error of a write that does not start because its client may have left.
 pub const INPUT_ENDED_ERROR: &str =
     "ERR the client ended its input while the command waited; it was not applied";
+pub const STOPPING_ERROR: &str = "TIMEDOUT the proxy is stopping; the command was not applied";
 const UNREADABLE_INPUT_ERROR: &str =
     "TIMEDOUT --thread-memory has no room for the requests behind this blocked command; it was not applied";
 
@@ -77,8 +78,8 @@ pub struct BlockedCommand<'a> {
     /// Is updated before each poll.
     pub input_state: &'a Cell<InputState>,
     pub phase: &'a Cell<BlockingPhase>,
-    /// Receives the version of the attempt that has replied.
-    pub pop_version: &'a Cell<Version>,
+    /// Receives the items of the attempt that has replied.
+    pub delivery: &'a Cell<Option<Delivery>>,
     /// Whether the command has ended early because of `input_state`.
     pub was_interrupted: bool,
 }
@@ -132,7 +133,12 @@ impl BlockedCommand<'_> {
                 is_ready = wait => Some(is_ready?),
             };
             self.was_interrupted = is_ready.is_none();
-            if is_ready != Some(true) {
+            // Null would state that the timeout has passed.
+            let Some(is_ready) = is_ready else {
+                let is_stopping = self.input_state.get() == InputState::Stopping;
+                return Err(if is_stopping { STOPPING_ERROR } else { INPUT_ENDED_ERROR }.into());
+            };
+            if !is_ready {
                 let mut reply = Vec::new();
                 ReplyWriter::new(&mut reply, self.protocol).write_null_array();
                 return Ok(reply);
@@ -164,14 +170,14 @@ impl BlockedCommand<'_> {
             Err(CallError::NotApplied(Cause::Abandoned))
         } else {
             let abandonment = self.wait_for_input_state(|state| state == InputState::Ended);
-            self.client.execute_abandonable_request(request, abandonment).await
+            self.client.execute_deliverable_request(request, abandonment).await
         };
         self.was_interrupted = matches!(
             result,
             Err(CallError::NotApplied(Cause::Abandoned) | CallError::Uncertain(Cause::Abandoned))
         );
-        let response = result.map_err(convert_call_error)?;
-        self.pop_version.set(Version(response.version));
+        let (response, delivery) = result.map_err(convert_call_error)?;
+        self.delivery.set(delivery);
         let reply = response.into_command_reply();
         Ok(Some(reply).filter(|reply| !matches!(&reply[..], b"*-1\r\n" | b"$-1\r\n" | b"_\r\n")))
     }

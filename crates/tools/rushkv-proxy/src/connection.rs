@@ -10,9 +10,8 @@ use std::time::Duration;
 
 use rushkv_admission::tuning::{MAX_QUEUE_DELAY, MAX_THREAD_DELAY};
 use rushkv_client::{Client, ReplyAllowance};
-use rushkv_commands::resolve_command;
 use rushkv_resp::limits::MAX_UNAUTHENTICATED_BYTES;
-use rushkv_resp::{ParsedRequest, RequestParser, split_arguments};
+use rushkv_resp::{ParsedRequest, RequestParser};
 use rushkv_runtime::read_clock;
 use rushkv_session::{
     AUTHENTICATION_TIMEOUT, PIPELINE_INPUT_BYTES, Pressure, ReplyMode, ResendRisk, UnfinishedWork,
@@ -23,7 +22,7 @@ use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::time::{Sleep, sleep, timeout};
 
 use super::admission::Admission;
-use super::blocking::{BlockingPhase, InputState};
+use super::blocking::{BlockingPhase, InputState, STOPPING_ERROR};
 use super::budget::{MemoryAccount, Usage};
 use super::input_monitor::InputMonitor;
 use super::pauses::{detect_recent_pause, detect_recent_stop};
@@ -44,7 +43,8 @@ const PROGRESS_REPORT_INTERVAL: Duration = Duration::from_millis(50);
 const CLOSE_CHECK_INTERVAL: Duration = Duration::from_millis(5);
 /// The input up to which a stopping proxy withholds its refusals, so that a client that waits for them stops sending.
 const MAX_WITHHELD_INPUT_BYTES: usize = 1 << 20;
-const STOPPING_ERROR: &str = "TIMEDOUT the proxy is stopping; the command was not applied";
+/// The time for which a connection that has ended waits for the acknowledgment of popped items.
+const POP_ACKNOWLEDGMENT_TIMEOUT: Duration = Duration::from_secs(8);
 /// The memory that is charged for each argument of an exclusive request, beside its bytes.
 const ARGUMENT_BYTES: usize = size_of::<&[u8]>();
 /// The size up to which a request, or the oldest reply, never waits for memory. Every connection may hold it at once.
@@ -186,6 +186,8 @@ pub async fn serve_connection(
     // Only the exit waits for the acknowledgment. A busy client sends that with its next request, which would get no reply.
     if awaits_delivery {
         connection.socket.confirm_delivery(true).await?;
+    } else if connection.socket.output.unwritten_pops.has_written_pop() {
+        Box::pin(timeout(POP_ACKNOWLEDGMENT_TIMEOUT, connection.socket.confirm_delivery(true))).await??;
     }
     // After the exit, the next request would cause a reset, which destroys the replies that the client has not read.
     connection
@@ -506,19 +508,19 @@ impl<Stream: AsyncRead + AsyncWrite + Unpin> Connection<Stream> {
         self.authentication_timer.update_state(self.session.is_authenticated());
         let request_bytes = request.frame.len() + request.argument_count * ARGUMENT_BYTES;
         let session_bytes = self.session.get_transaction_bytes() + self.session.requests.get_memory_bytes();
-        let client = self.session.client.clone().filter(|_| request.can_block);
+        let follows_write = self.resend_risk.has_write();
         let (input_state, phase) = (Cell::new(InputState::Open), Cell::new(BlockingPhase::Attempt));
-        let pop_version = Cell::default();
+        let delivery = Cell::default();
         let mut monitor = request.can_block.then(InputMonitor::new);
         let reply_offset = self.socket.output.get_end_offset();
         let subscriber =
             self.session.attachment.clone().zip(self.session.state.subscriber).filter(|_| request.can_block);
-        let mut execution = pin!(self.session.execute_exclusive_request(
+        let mut execution = Box::pin(self.session.execute_exclusive_request(
             &request.frame,
             reply_offset,
             &input_state,
             &phase,
-            &pop_version
+            &delivery,
         ));
         let reply = poll_fn(|context| {
             self.authentication_timer.check_timeout(context)?;
@@ -552,18 +554,18 @@ impl<Stream: AsyncRead + AsyncWrite + Unpin> Connection<Stream> {
             result.map(io::Result::Ok)
         })
         .await?;
-        let item_return = client.and_then(|client| {
-            let source = resolve_command(&split_arguments(&request.frame)).ok()?.get_pop_source()?;
-            Some((client, source.build_return(&reply, pop_version.get())?))
-        });
+        // Libraries repeat a command without a reply by themselves, but with the earlier writes of its pipeline.
+        let is_withheld = !follows_write
+            && reply.strip_prefix(b"-").is_some_and(|error| error.starts_with(STOPPING_ERROR.as_bytes()));
         let output = &mut self.socket.output;
-        if !reply.is_empty() {
+        if !reply.is_empty() && !is_withheld {
             output.adopt_reply(reply);
         }
-        if let Some((client, item_return)) = item_return {
-            output.unwritten_pops.add_pop(output.get_end_offset(), client, item_return);
+        if let Some(delivery) = delivery.take() {
+            output.unwritten_pops.add_pop(output.get_end_offset(), delivery);
         }
-        drop(monitor);
+        drop((monitor, execution));
+        self.session.is_closing |= is_withheld;
         // The writes behind a wait that has timed out must not run if the client has left during it.
         if matches!(
             (phase.get(), input_state.get()),

@@ -6,7 +6,7 @@
 use std::cell::Cell;
 use std::rc::Rc;
 
-use rushkv_client::{Client, ReplyAllowance, Request};
+use rushkv_client::{Client, Delivery, ReplyAllowance, Request};
 use rushkv_commands::{Command, CommandError, resolve_command};
 use rushkv_resp::{
     Arguments, HTTP_ERROR, Protocol, ReplyWriter, append_arguments, is_http_line, split_arguments,
@@ -15,7 +15,7 @@ use rushkv_session::{
     Action, Endpoint, KeyspaceCommand, NOT_AUTHENTICATED_ERROR, ReplyMode, needs_authentication,
     needs_earlier_replies,
 };
-use rushkv_types::{Slot, Version, compute_slot};
+use rushkv_types::{Slot, compute_slot};
 
 use super::backends::Backends;
 use super::blocking::{BlockedCommand, BlockingPhase, INPUT_ENDED_ERROR, InputState};
@@ -297,14 +297,14 @@ impl Session {
     }
 
     /// Executes a request for which [`Self::dispatch_request`] has returned [`Dispatch::Exclusive`], and returns its
-    /// reply, which starts at `reply_offset`. A command that blocks sets `phase` and `pop_version`, and ends when `input_state` changes.
+    /// reply, which starts at `reply_offset`. A command that blocks sets `phase` and `delivery`, and ends when `input_state` changes.
     pub async fn execute_exclusive_request(
         &mut self,
         frame: &[u8],
         reply_offset: u64,
         input_state: &Cell<InputState>,
         phase: &Cell<BlockingPhase>,
-        pop_version: &Cell<Version>,
+        delivery: &Cell<Option<Delivery>>,
     ) -> Vec<u8> {
         let arguments = split_arguments(frame);
         let command = resolve_command(&arguments).expect("dispatch_request has resolved the command");
@@ -313,7 +313,7 @@ impl Session {
         self.requests.has_new_write |= is_write || matches!(command.spec.name, "flushall" | "flushdb");
         let timing = metrics.begin_request(command.spec, is_write);
         metrics.finish_pass();
-        let result = self.execute_exclusive_command(command, frame, input_state, phase, pop_version).await;
+        let result = self.execute_exclusive_command(command, frame, input_state, phase, delivery).await;
         metrics.finish_request(timing.filter(|_| command.get_blocking_condition().is_none()));
         let reply = match result {
             Ok(()) => std::mem::take(&mut self.reply),
@@ -334,7 +334,7 @@ impl Session {
         frame: &[u8],
         input_state: &Cell<InputState>,
         phase: &Cell<BlockingPhase>,
-        pop_version: &Cell<Version>,
+        delivery: &Cell<Option<Delivery>>,
     ) -> CommandResult {
         let Some(action) = self.handle_command(command, frame)? else { return Ok(()) };
         match (action, self.client.clone()) {
@@ -357,7 +357,7 @@ impl Session {
                     protocol: self.state.protocol,
                     input_state,
                     phase,
-                    pop_version,
+                    delivery,
                     was_interrupted: false,
                 };
                 let result = blocked.execute_command(command, frame).await;

@@ -217,6 +217,12 @@ impl<Stream: AsyncRead + AsyncWrite + Unpin> Socket<Stream> {
         if self.needs_flush && output.chunks.is_empty() {
             self.needs_flush = Pin::new(&mut self.stream).poll_flush(context)?.is_pending();
         }
+        if output.unwritten_pops.has_written_pop() {
+            if !self.needs_flush {
+                output.unwritten_pops.confirm_pops(self.tcp_state)?;
+            }
+            output.unwritten_pops.schedule_poll(context);
+        }
         let was_write_blocked = std::mem::replace(&mut self.is_write_blocked, !output.chunks.is_empty());
         if has_progress || self.is_write_blocked != was_write_blocked {
             Poll::Ready(Ok(()))
@@ -261,7 +267,7 @@ impl<Stream: AsyncRead + AsyncWrite + Unpin> Socket<Stream> {
         loop {
             _ = std::future::poll_fn(|context| Poll::Ready(self.poll_output(context))).await?;
             if self.is_output_delivered()? {
-                return Ok(());
+                return self.output.unwritten_pops.confirm_pops(self.tcp_state);
             }
             while discards_input
                 && !self.input.is_closed

@@ -3,6 +3,7 @@
 mod common;
 
 use std::io::{Read, Write};
+use std::task::{Context, Waker};
 use std::time::Duration;
 
 use rushkv_client::{Client, ClientConfig, Error, Reply, Request, Transaction};
@@ -275,4 +276,47 @@ fn server_reports_the_progress_of_an_incomplete_call() {
     let size = client.stream.read(&mut input).expect("the server has sent no frame");
     let frame = native::parse_server_frame(&input[..size]).unwrap();
     assert!(matches!(frame, Some((ServerFrame::Routes { routes, .. }, _)) if routes.is_empty()));
+}
+
+fn create_runtime() -> tokio::runtime::Runtime {
+    tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap()
+}
+
+#[test]
+fn blocking_command_works_after_the_runtime_of_the_first_one_has_ended() {
+    let (cluster, runtime) = (TestCluster::start(3), create_runtime());
+    let client = runtime.block_on(async { Client::new(ClientConfig::new(cluster.list_addresses())) });
+    let (pop, other_client) = (["BLPOP", "jobs", "0.01"], client.clone());
+    let use_other_runtime = move || create_runtime().block_on(other_client.execute_command(&pop));
+    runtime.block_on(async {
+        assert_eq!(tokio::task::spawn_blocking(use_other_runtime).await.unwrap().unwrap().reply, Reply::Null);
+        let response = tokio::time::timeout(TIMEOUT, client.execute_command(&pop)).await.unwrap();
+        assert_eq!(response.unwrap().reply, Reply::Null);
+    });
+}
+
+#[test]
+fn end_of_a_runtime_confirms_a_received_item_and_returns_that_of_a_dropped_pop() {
+    let (cluster, observer_runtime) = (TestCluster::start_in_memory(Default::default()), create_runtime());
+    let create_client = async || Client::new(ClientConfig::new(cluster.list_addresses()));
+    let observer = observer_runtime.block_on(create_client());
+    let execute =
+        |arguments: &[&str]| observer_runtime.block_on(observer.execute_command(arguments)).unwrap().reply;
+    execute(&["RPUSH", "jobs", "a", "b"]);
+    let pop = ["BLPOP", "jobs", "0"];
+    let version = create_runtime()
+        .block_on(async { create_client().await.execute_command(&pop).await.unwrap().version });
+    assert_eq!(execute(&["RKV.ABANDON", "jobs", &version.to_string()]), Reply::Integer(0));
+
+    // The future is polled only once, so it never receives the item.
+    let runtime = create_runtime();
+    let client = runtime.block_on(create_client());
+    let mut pending_pop = Box::pin(client.execute_command(&pop));
+    runtime.block_on(async {
+        assert!(pending_pop.as_mut().poll(&mut Context::from_waker(Waker::noop())).is_pending());
+        while client.execute_command(&["LLEN", "jobs"]).await.unwrap().reply != Reply::Integer(0) {}
+    });
+    drop(runtime);
+    drop(pending_pop);
+    assert_eq!(execute(&["LLEN", "jobs"]), Reply::Integer(1));
 }

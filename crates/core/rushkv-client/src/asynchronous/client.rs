@@ -5,7 +5,7 @@ use std::sync::{Arc, OnceLock};
 use std::task::{Context, Poll};
 use std::time::Duration;
 
-use rushkv_commands::{ItemReturn, PopSource, resolve_command};
+use rushkv_commands::{PopSource, resolve_command};
 use rushkv_resp::native::Envelope;
 use rushkv_resp::{ParsedRequest, Reply, RequestParser, parse_reply, split_arguments};
 use rushkv_types::Slot;
@@ -151,12 +151,6 @@ impl Client {
         let response = result?;
         let delivery = guard.begin_delivery(&response);
         Ok((response, delivery))
-    }
-
-    /// Puts the items of a pop of [`Self::execute_abandonable_request`] back, if the caller could not pass them on.
-    pub fn return_items(&self, item_return: ItemReturn) {
-        // Unlike a further client of the chain, the first one has the routes.
-        self.abandoning_client.get().unwrap_or(self).driver.decide_pop(|core| core.return_items(item_return));
     }
 
     /// Starts a batch for [`crate::Pipeline::send_batches`]. Its result goes to `sender` while a handle exists.

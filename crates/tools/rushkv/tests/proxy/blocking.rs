@@ -13,6 +13,9 @@ use crate::common::{
 use crate::mock_server::start_mock_cluster;
 use crate::support::Proxy;
 
+const INPUT_ENDED_ERROR: &str =
+    "-ERR the client ended its input while the command waited; it was not applied";
+
 pub fn create_settings() -> ClusterSettings {
     ClusterSettings { server_count: 4, partition_count: 1, ..ClusterSettings::default() }
 }
@@ -46,7 +49,7 @@ fn client_that_leaves_while_blocked_takes_no_item() {
     let mut client = proxy.connect();
     assert!(client.execute_command("INFO clients").contains("blocked_clients:1\r"));
     closed.stream.shutdown(std::net::Shutdown::Write).unwrap();
-    assert_eq!([closed.read_reply(), closed.read_reply()], [Some("nil".into()), None]);
+    assert_eq!([closed.read_reply(), closed.read_reply()], [Some(INPUT_ENDED_ERROR.into()), None]);
     assert!(client.execute_command("INFO clients").contains("blocked_clients:0\r"));
     client.assert_replies(&[
         ("RPUSH {q}jobs a b", "2"),
@@ -71,7 +74,7 @@ fn commands_behind_the_wait_of_a_client_that_leaves_take_no_item() {
     let mut closed = block_client(&cluster, &proxy, &pipeline, 1);
     closed.stream.shutdown(std::net::Shutdown::Write).unwrap();
     let replies: Vec<_> = std::iter::from_fn(|| closed.read_reply()).collect();
-    assert_eq!((replies.len(), &*replies[0], &*replies[3]), (50_003, "nil", "PONG"));
+    assert_eq!((replies.len(), &*replies[0], &*replies[3]), (50_003, INPUT_ENDED_ERROR, "PONG"));
     assert!(replies[1..3].iter().all(|reply| reply.starts_with("-ERR the client ended its input")));
     client.assert_replies(&[("LRANGE {q}other 0 -1", "[a]")]);
 }
@@ -263,7 +266,7 @@ fn client_that_ends_its_input_under_backpressure_takes_no_item() {
     fill_connection(&mut closed);
     closed.stream.shutdown(std::net::Shutdown::Write).unwrap();
     proxy.connect().assert_replies(&[("RPUSH jobs a", "1")]);
-    assert_eq!(closed.read_reply().unwrap(), "nil");
+    assert_eq!(closed.read_reply().unwrap(), INPUT_ENDED_ERROR);
     proxy.connect().assert_replies(&[("LLEN jobs", "1")]);
 }
 

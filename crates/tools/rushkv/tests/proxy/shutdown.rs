@@ -42,13 +42,22 @@ fn stopping_proxy_delivers_a_popped_item_and_ends_a_wait() {
     popping.stream.write_all(b"BLPOP jobs 0\r\n").unwrap();
     wait_for_call("jobs");
     begin_stop(&proxy);
-    assert_eq!(
-        [idle.read_reply(), waiting.read_reply(), waiting.read_reply()],
-        [None, Some("nil".into()), None]
-    );
+    assert_eq!([idle.read_reply(), waiting.read_reply()], [None, None]);
     *IS_RELEASED.0.lock().unwrap() = true;
     IS_RELEASED.1.notify_all();
     assert_eq!([popping.read_reply(), popping.read_reply()], [Some("[jobs a]".into()), None]);
+    assert!(proxy.wait_for_exit().success());
+}
+
+/// After a close without a reply, a library would repeat the write too.
+#[test]
+fn stopping_proxy_ends_a_wait_behind_a_write_with_an_error() {
+    let cluster = TestCluster::start_without_failover(crate::blocking::create_settings());
+    let mut proxy = Proxy::start(&cluster, &[]);
+    let mut client = crate::blocking::block_client(&cluster, &proxy, "INCR counter\r\nBLPOP jobs 0", 1);
+    begin_stop(&proxy);
+    let replies: Vec<_> = std::iter::from_fn(|| client.read_reply()).collect();
+    assert_eq!(replies, ["1", "-TIMEDOUT the proxy is stopping; the command was not applied"]);
     assert!(proxy.wait_for_exit().success());
 }
 
