@@ -16,12 +16,14 @@
 //! | client | `SubscribeMembers` | empty; like `Subscribe`, and the server also pushes `Members` |
 //! | client | `Shed` | the number of calls that it has refused; sent only after a `Load` |
 //! | client | `Unsubscribe` | empty; ends either subscription. It needs feature version 1 |
+//! | client | `Deadline` | a connection time in milliseconds. It needs feature version 2 |
 //! | server | `Reply` | tag, version of the write or 0, one RESP reply |
 //! | server | `Redirect` | tag, partition, route epoch, address of the primary |
 //! | server | `Routes` | partition count, addresses, then (partition, route epoch, address index) entries |
 //! | server | `Pong` | wall time, and the active feature version unless it is 0 |
 //! | server | `Members` | (address, zone) pairs, then (partition, epoch, member count, indexes of the pairs) entries |
 //! | server | `Decline` | tag, [`DeclineReason`] |
+//! | server | `ConnectionTime` | the server's monotonic milliseconds since the handshake; sent only after a `Deadline` |
 //! | server | `Load` | a `Reply` with a reserved tag, which earlier clients ignore, and a digit of flags as a RESP integer |
 //!
 //! A server may execute and answer the calls of one connection in any order, but a [`Batch`] can require its
@@ -29,6 +31,7 @@
 
 use std::collections::BTreeMap;
 use std::fmt;
+use std::time::Duration;
 
 use rushkv_types::{ClusterMap, Epoch, FeatureVersion, Member, PartitionId, SLOT_COUNT, Version, WallTime};
 
@@ -48,12 +51,14 @@ const KIND_PING: u8 = 3;
 const KIND_SUBSCRIBE_MEMBERS: u8 = 4;
 const KIND_SHED: u8 = 5;
 const KIND_UNSUBSCRIBE: u8 = 6;
+const KIND_DEADLINE: u8 = 7;
 const KIND_REPLY: u8 = 129;
 const KIND_REDIRECT: u8 = 130;
 const KIND_ROUTES: u8 = 131;
 const KIND_PONG: u8 = 132;
 const KIND_MEMBERS: u8 = 133;
 const KIND_DECLINE: u8 = 134;
+const KIND_CONNECTION_TIME: u8 = 135;
 const FLAG_ENVELOPE: u8 = 1;
 const FLAG_TRANSACTION: u8 = 2;
 const FLAG_RESP3: u8 = 4;
@@ -299,6 +304,8 @@ pub enum ClientFrame<'a> {
     Shed(u32),
     /// Ends `Subscribe` or `SubscribeMembers`. It needs feature version 1.
     Unsubscribe,
+    /// The following calls with an envelope are refused from this [`ServerFrame::ConnectionTime`] on. It needs feature version 2.
+    Deadline(Duration),
 }
 
 /// A frame from a server.
@@ -340,6 +347,8 @@ pub enum ServerFrame<'a> {
     },
     /// The state of this connection at the server.
     Load(Load),
+    /// The server's monotonic time since the handshake.
+    ConnectionTime(Duration),
 }
 
 /// A violation of the frame format. The connection cannot continue after it.
@@ -380,6 +389,7 @@ pub fn parse_client_frame(input: &[u8]) -> Result<Option<(ClientFrame<'_>, usize
         KIND_CALL => ClientFrame::Call(parse_call(reader)?),
         KIND_SUBSCRIBE => ClientFrame::Subscribe,
         KIND_UNSUBSCRIBE => ClientFrame::Unsubscribe,
+        KIND_DEADLINE => ClientFrame::Deadline(Duration::from_millis(reader.read_u64()?)),
         KIND_PING => ClientFrame::Ping,
         KIND_SHED => ClientFrame::Shed(reader.read_u32()?),
         KIND_SUBSCRIBE_MEMBERS => ClientFrame::SubscribeMembers,
@@ -452,6 +462,7 @@ pub fn parse_server_frame(input: &[u8]) -> Result<Option<(ServerFrame<'_>, usize
                 (reader.read_u64()?, PartitionId(reader.read_u32()?), Epoch(reader.read_u64()?));
             ServerFrame::Redirect { tag, route: Route { partition, epoch, address: reader.read_text()? } }
         }
+        KIND_CONNECTION_TIME => ServerFrame::ConnectionTime(Duration::from_millis(reader.read_u64()?)),
         KIND_ROUTES => parse_routes(reader)?,
         KIND_PONG => {
             ServerFrame::Pong(reader.read_u64()?, FeatureVersion(reader.0.first().copied().unwrap_or(0)))
@@ -620,6 +631,22 @@ pub fn write_ping(output: &mut Vec<u8>) {
 pub fn write_shed(output: &mut Vec<u8>, call_count: u32) {
     let start = begin_frame(output, KIND_SHED);
     output.extend_from_slice(&call_count.to_le_bytes());
+    finish_frame(output, start);
+}
+
+/// Appends a `Deadline` frame.
+pub fn write_deadline(output: &mut Vec<u8>, deadline: Duration) {
+    write_duration_frame(output, KIND_DEADLINE, deadline);
+}
+
+/// Appends a `ConnectionTime` frame.
+pub fn write_connection_time(output: &mut Vec<u8>, time: Duration) {
+    write_duration_frame(output, KIND_CONNECTION_TIME, time);
+}
+
+fn write_duration_frame(output: &mut Vec<u8>, kind: u8, duration: Duration) {
+    let start = begin_frame(output, kind);
+    output.extend_from_slice(&u64::try_from(duration.as_millis()).unwrap_or(u64::MAX).to_le_bytes());
     finish_frame(output, start);
 }
 

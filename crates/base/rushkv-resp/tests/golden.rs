@@ -13,6 +13,7 @@ fn client_frames_keep_their_encoding() {
             ClientFrame::Call(call) => native::write_call(&mut output, &call),
             ClientFrame::Unsubscribe => native::write_unsubscribe(&mut output),
             ClientFrame::Shed(call_count) => native::write_shed(&mut output, call_count),
+            ClientFrame::Deadline(deadline) => native::write_deadline(&mut output, deadline),
             ClientFrame::Ping => native::write_ping(&mut output),
             ClientFrame::SubscribeMembers => native::write_subscribe_members(&mut output),
             frame => return Err(format!("no sample is {frame:?}")),
@@ -33,6 +34,7 @@ fn server_frames_keep_their_encoding() {
             ServerFrame::Routes { partition_count, routes } => {
                 native::write_routes(&mut output, partition_count, routes)
             }
+            ServerFrame::ConnectionTime(time) => native::write_connection_time(&mut output, time),
             ServerFrame::Load(load) => native::write_load(&mut output, load),
             ServerFrame::Pong(wall_time, version) => native::write_pong(&mut output, wall_time, version),
             ServerFrame::Members(partitions) => native::write_members(&mut output, partitions),

@@ -11,6 +11,7 @@ use super::admission::ServerLoad;
 use super::demand::ServerDemand;
 use super::pacing::SendPacer;
 use super::window::SendWindow;
+use super::write_deadlines::ConnectionClock;
 use super::{ServerIndex, Transport, draw_backoff};
 use crate::{CLUSTER_COMMAND, ClientSettings};
 
@@ -77,6 +78,7 @@ pub(super) struct Link {
     pub input: Vec<u8>,
     pub output: Vec<u8>,
     output_offset: usize,
+    pub clock: ConnectionClock,
     pub pacer: SendPacer,
     pub window: SendWindow,
     pub load: ServerLoad,
@@ -193,7 +195,7 @@ impl Link {
     }
 
     pub fn finish_handshake(&mut self, now: Instant) {
-        self.state = LinkState::Ready;
+        (self.state, self.clock) = (LinkState::Ready, ConnectionClock::new(Duration::ZERO, now));
         (self.failure_count, self.has_refused_credentials) = (0, false);
         self.last_ping_at = now;
         if self.is_subscribed {

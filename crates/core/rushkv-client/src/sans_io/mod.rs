@@ -53,6 +53,7 @@ mod subscriptions;
 mod timers;
 mod typical_latency;
 mod window;
+mod write_deadlines;
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
@@ -474,7 +475,7 @@ impl<Token> ClientCore<Token> {
             self.last_sequence += 1;
             call.envelope = Some(Envelope {
                 client_id: self.client_id,
-                session_slot: partition.session_slots.acquire_slot(),
+                session_slot: partition.session_slots.acquire_slot(index),
                 sequence: self.last_sequence,
                 expires_at: 0,
             });
@@ -518,6 +519,9 @@ impl<Token> ClientCore<Token> {
         if read_mode == ReadMode::Primary && call.pop.is_none() {
             let partition = get_partition(call.slot, self.partitions.len() as u32);
             self.hint_schedule.record_call(server, partition.to_index());
+        }
+        if call.envelope.is_some() {
+            self.write_deadline(index, server);
         }
         self.write_attempt(index, server, read_mode);
     }

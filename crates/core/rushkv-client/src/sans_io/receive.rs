@@ -6,6 +6,7 @@ use rushkv_types::{Epoch, Instant, Version, get_partition};
 
 use super::calls::{CallIndex, Phase};
 use super::link::LinkState;
+use super::write_deadlines::ConnectionClock;
 use super::{CallReply, CallResult, ClientCore, PartitionState, ServerIndex};
 use crate::error::get_error_code;
 use crate::{Cause, is_retryable_error};
@@ -153,6 +154,9 @@ impl<Token> ClientCore<Token> {
                         let link = &mut self.links[server as usize];
                         link.delay_spread_reads(now, now - link.last_progress_at);
                     }
+                }
+                ServerFrame::ConnectionTime(time) => {
+                    self.links[server as usize].clock = ConnectionClock::new(time, now)
                 }
                 ServerFrame::Load(load) => self.handle_load(now, server, load),
                 ServerFrame::Pong(wall_time, version) => {

@@ -58,6 +58,18 @@ impl<Token> ClientCore<Token> {
         }
     }
 
+    /// Returns a time before which no timeout fails the call `index`.
+    #[inline]
+    pub(super) fn compute_failure_time(&self, index: CallIndex) -> Instant {
+        let call = self.calls.get_call(index);
+        let (Some(timeout), Some(flow_timeout)) = (call.reply_timeout, self.settings.reply_timeout) else {
+            return call.deadline;
+        };
+        let progress_time = call.flow_id.and_then(|id| self.reply_timeouts.progress_times.get(&id));
+        let failure_time = self.get_submission_time(call) + timeout.max(MIN_REPLY_TIMEOUT);
+        progress_time.map_or(failure_time, |&time| failure_time.max(time + flow_timeout)).min(call.deadline)
+    }
+
     /// Returns whether the call that has just been refused must fail, because its server has already waited for the clocks.
     pub(super) fn has_waited_for_clocks(&self, index: CallIndex) -> bool {
         self.calls.get_call(index).reply_timeout.is_some()

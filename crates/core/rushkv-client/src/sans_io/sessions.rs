@@ -3,23 +3,35 @@
 use rushkv_types::{Duration, Instant, WallTime};
 use smallvec::SmallVec;
 
+use super::calls::CallIndex;
 use super::{ClientCore, ServerIndex};
 
-/// The session slots of one partition that hold an unfinished write, as a bitmap.
+/// The session slots of one partition that hold an unfinished write, as a bitmap, and the call that has last acquired each.
 ///
 /// The partition stores one record per slot that was ever used, so the lowest free slot is always chosen.
 #[derive(Clone, Default)]
-pub(super) struct SessionSlots(SmallVec<[u64; 2]>);
+pub(super) struct SessionSlots(SmallVec<[u64; 2]>, SmallVec<[CallIndex; 4]>);
 
 impl SessionSlots {
-    pub fn acquire_slot(&mut self) -> u32 {
+    pub fn acquire_slot(&mut self, index: CallIndex) -> u32 {
         let word_index = self.0.iter().position(|&word| word != u64::MAX).unwrap_or_else(|| {
             self.0.push(0);
             self.0.len() - 1
         });
         let bit = self.0[word_index].trailing_ones();
         self.0[word_index] |= 1 << bit;
-        word_index as u32 * u64::BITS + bit
+        let slot = word_index as u32 * u64::BITS + bit;
+        match self.1.get_mut(slot as usize) {
+            Some(call) => *call = index,
+            None => self.1.push(index),
+        }
+        slot
+    }
+
+    /// Returns the call that has acquired `slot`, unless that is free.
+    pub fn find_call(&self, slot: u32) -> Option<CallIndex> {
+        let word = self.0.get((slot / u64::BITS) as usize)?;
+        (word >> (slot % u64::BITS) & 1 == 1).then(|| self.1[slot as usize])
     }
 
     pub fn release_slot(&mut self, slot: u32) {
@@ -107,10 +119,10 @@ mod tests {
     #[test]
     fn lowest_free_slot_is_reused() {
         let mut slots = SessionSlots::default();
-        assert!((0..200).all(|expected| slots.acquire_slot() == expected));
+        assert!((0..200).all(|expected| slots.acquire_slot(0) == expected));
         slots.release_slot(130);
         slots.release_slot(7);
-        assert_eq!([slots.acquire_slot(), slots.acquire_slot(), slots.acquire_slot()], [7, 130, 200]);
+        assert_eq!([slots.acquire_slot(0), slots.acquire_slot(0), slots.acquire_slot(0)], [7, 130, 200]);
     }
 
     #[test]

@@ -284,7 +284,7 @@ impl Cluster {
         for frame in frames {
             match frame {
                 ClientFrame::Call(call) => self.execute_call(server_index, call, &mut output),
-                ClientFrame::Shed(_) => {}
+                ClientFrame::Shed(_) | ClientFrame::Deadline(_) => {}
                 ClientFrame::Unsubscribe => connection.is_subscribed = false,
                 ClientFrame::Ping => native::write_pong(&mut output, wall_time, self.feature_version),
                 ClientFrame::Subscribe | ClientFrame::SubscribeMembers => {

@@ -282,8 +282,8 @@ impl Server {
         }
     }
 
-    /// Refuses the write `request` if a later one has passed it, or it follows a blocking command that the end of the input
-    /// has interrupted. Returns whether it did.
+    /// The fence of all origins: refuses the write `request` if its client may have given up on it and gone on, or it follows a
+    /// blocking command that the end of the input has interrupted. Returns whether it did. See `journal/write-fence.md`.
     #[inline]
     pub(crate) fn refuse_abandoned_write(&mut self, host: &mut dyn Host, request: &Request<'_>) -> bool {
         let RequestHeader { origin, partition, .. } = request.header;
@@ -292,6 +292,9 @@ impl Server {
         }
         let reason = if self.is_flush_dropped(&request.header) {
             "has no confirmation that the client still expects the flush"
+        } else if self.arrival_clock.adjust_time(self.now) >= request.header.write_deadline {
+            self.report_connection_time(origin.connection);
+            "has reached the write after the deadline of its client"
         } else if !origin.is_ordered() {
             return false;
         } else if self.superseded_writes.is_superseded(request) {
@@ -306,7 +309,9 @@ impl Server {
             return false;
         };
         host.count_event("server_abandoned_write_refused");
-        self.refuse_request(host, Origin { late_at: Instant::ZERO, ..origin }, partition, reason);
+        // A native client repeats the write if its caller still waits.
+        let late_at = if origin.is_ordered() { Instant::ZERO } else { Instant::NEVER };
+        self.refuse_request(host, Origin { late_at, ..origin }, partition, reason);
         true
     }
 

@@ -13,3 +13,4 @@ pub(crate) mod scan_cursors;
 pub(crate) mod stock_redirects;
 pub(crate) mod superseded_writes;
 pub(crate) mod undelivered_items;
+pub(crate) mod write_deadlines;

@@ -4,10 +4,8 @@
 //! waiting requests are then *overdue*, and get an error. Each reply restarts the timeout, so a pipeline that advances has no
 //! limit. Blocking commands are exempt.
 //!
-//! A write that is answered with `UNCERTAIN` is in the log, so later writes follow it. Later reads observe it too, and
-//! wait for its commit. See `journal/reply-timeout.md`.
-
-use std::collections::BTreeMap;
+//! A write that is answered with `UNCERTAIN` is in the log, so later writes follow it. [`crate::executor::uncertain_writes`] orders
+//! later reads. See `journal/reply-timeout.md`.
 
 use rushkv_client::MIN_REPLY_TIMEOUT;
 use rushkv_resp::native::Envelope;
@@ -17,8 +15,7 @@ use rushkv_types::{Duration, Instant, PartitionId, Version};
 use crate::Server;
 use crate::compat::late_writes::MIN_FREEZE_DURATION;
 use crate::executor::execution::Submission;
-use crate::executor::request::{Operation, Origin, RequestHeader};
-use crate::forwarding::tunnel::is_tunnel;
+use crate::executor::request::{Operation, Origin};
 use crate::frontend::clients::Clients;
 use crate::frontend::local::CommandResult;
 
@@ -56,8 +53,6 @@ pub(crate) struct ReplyTimeouts {
     /// the backups can answer.
     timeout_start: Instant,
     min_timeout_start: Instant,
-    /// The version of the latest uncommitted write of each partition that was answered with `UNCERTAIN`.
-    uncertain_versions: BTreeMap<PartitionId, Version>,
 }
 
 impl ReplyTimeouts {
@@ -75,18 +70,6 @@ impl ReplyTimeouts {
     /// Returns whether the client of the connection `id` has waited for `reply_timeout` without any reply.
     pub(crate) fn has_timed_out(&self, clients: &Clients, id: ConnectionId) -> bool {
         clients.find_wait_start(id).is_some_and(|time| time < self.timeout_start)
-    }
-
-    pub(crate) fn record_uncertain_write(&mut self, partition: PartitionId, version: Version) {
-        let latest_version = self.uncertain_versions.entry(partition).or_default();
-        *latest_version = version.max(*latest_version);
-    }
-
-    /// Returns whether the request of `header` must observe the uncommitted writes of its partition.
-    #[inline]
-    pub(crate) fn follows_uncertain_write(&self, header: &RequestHeader) -> bool {
-        self.uncertain_versions.contains_key(&header.partition)
-            && (header.origin.is_ordered() || is_tunnel(header.origin.connection))
     }
 }
 
@@ -123,11 +106,6 @@ impl Server {
             timeouts.min_timeout_start =
                 subtract_duration(self.settings.reply_timeout.min(MIN_REPLY_TIMEOUT));
         }
-        timeouts.uncertain_versions.retain(|&partition, version| {
-            self.promoted_partitions.contains(&partition)
-                && (self.replicator.inspect_replica(partition))
-                    .is_some_and(|status| status.commit_version < *version)
-        });
     }
 
     /// Returns the timeout of a call that is forwarded for the connection `id`, if its pipeline may have a write.

@@ -17,7 +17,7 @@ use rushkv_types::{Duration, EntryId, FeatureVersion, Instant, PartitionId, Slot
 
 use crate::admin::slow_log::RequestSummary;
 use crate::executor::request::{Operation, Origin, Request, RequestHeader};
-use crate::forwarding::tunnel::is_tunnel;
+use crate::executor::uncertain_writes::{UncertainWrites, compute_uncertain_time};
 use crate::frontend::reply_queue::ReplyBytes;
 use crate::pubsub::releases::PendingPublications;
 use crate::{HashMap, Server, ServerSettings, create_hash_map};
@@ -63,6 +63,8 @@ struct UncommittedReply {
     pop_source: Option<PopSource>,
     received_at: Instant,
     executed_at: Instant,
+    /// The adjusted time from which another process may report the write as uncertain.
+    uncertain_at: Instant,
     summary: RequestSummary,
     bytes: ReplyBytes,
     publications: Option<Box<PendingPublications>>,
@@ -116,11 +118,17 @@ pub(crate) struct UncommittedReplies {
     /// The replies that were uncommitted at a demotion, in the order of their deciding entries.
     orphans: BTreeMap<PartitionId, VecDeque<UncommittedReply>>,
     reply_count: usize,
+    pub uncertain_writes: UncertainWrites,
 }
 
 impl UncommittedReplies {
     pub(crate) fn new(seed: u64) -> Self {
-        Self { queues: create_hash_map(seed), orphans: BTreeMap::new(), reply_count: 0 }
+        Self {
+            queues: create_hash_map(seed),
+            orphans: BTreeMap::new(),
+            reply_count: 0,
+            uncertain_writes: UncertainWrites::default(),
+        }
     }
 
     pub(crate) fn get_reply_count(&self) -> usize {
@@ -161,6 +169,7 @@ impl Server {
                 .and_then(Command::get_pop_source),
             received_at: header.received_at,
             executed_at: self.now,
+            uncertain_at: compute_uncertain_time(header),
             summary: self.summarize_request(request),
             bytes: ReplyBytes::from_slice(reply),
             publications: None,
@@ -171,12 +180,9 @@ impl Server {
                 connection.resend_risk.record_write();
             }
         }
-        // The forwarding server can report this write as uncertain at any time.
-        if let Dependency::OwnEntry(entry) = dependency
-            && is_tunnel(reply.origin.connection)
-        {
-            self.reply_timeouts.record_uncertain_write(header.partition, entry.version);
-        }
+        let now = self.arrival_clock.adjust_time(self.now);
+        let uncertain_writes = &mut self.uncommitted.uncertain_writes;
+        uncertain_writes.record_write(header.partition, dependency.get_version(), reply.uncertain_at, now);
         self.waiting.add_uncommitted_reply(reply.origin, header.partition);
         self.uncommitted.reply_count += 1;
         let queue = self.uncommitted.queues.entry(header.partition).or_default();
@@ -296,7 +302,19 @@ impl Server {
     /// Gives up on the replies that have waited at the time `now` for `write_timeout`, or are overdue.
     pub(crate) fn expire_uncommitted_replies(&mut self, host: &mut dyn Host, now: Instant) {
         let (mut expired_replies, is_draining) = (Vec::new(), self.is_draining());
-        let UncommittedReplies { queues, orphans, .. } = &mut self.uncommitted;
+        self.reset_uncertain_writes();
+        let adjusted_now = self.arrival_clock.adjust_time(self.now);
+        let UncommittedReplies { queues, orphans, uncertain_writes, .. } = &mut self.uncommitted;
+        for (&partition, queue) in queues.iter() {
+            for UncommittedReply { dependency, uncertain_at, .. } in queue {
+                uncertain_writes.record_write(
+                    partition,
+                    dependency.get_version(),
+                    *uncertain_at,
+                    adjusted_now,
+                );
+            }
+        }
         for (&partition, queue) in queues.iter_mut().chain(orphans.iter_mut()) {
             let ServerSettings { reply_timeout, write_timeout, .. } = self.settings;
             let is_expired = |reply: &UncommittedReply| {
@@ -396,9 +414,8 @@ impl Server {
             _ if !may_be_applied => self.refuse_request(host, reply.origin, partition, "is not committing"),
             _ => {
                 self.counters.uncertain_writes += u64::from(!reply.is_exactly_once);
-                if reply.origin.is_ordered() {
-                    self.reply_timeouts.record_uncertain_write(partition, reply.dependency.get_version());
-                }
+                let version = reply.dependency.get_version();
+                self.uncommitted.uncertain_writes.record_write(partition, version, Instant::ZERO, self.now);
                 let message = format!(
                     "UNCERTAIN partition {partition} did not confirm the write; it may or may not be applied"
                 );

@@ -13,7 +13,9 @@ use rushkv_resp::native::{Envelope, Watches};
 use rushkv_resp::{Protocol, ReplyWriter};
 use rushkv_store::{Call, KeyScan, Outcome};
 use rushkv_types::driver::Host;
-use rushkv_types::{EntryId, PartitionId, Slot, Version, compute_slot, get_partition, get_slot_range};
+use rushkv_types::{
+    EntryId, Instant, PartitionId, Slot, Version, compute_slot, get_partition, get_slot_range,
+};
 
 use crate::Server;
 use crate::compat::late_writes::LateTimes;
@@ -161,6 +163,7 @@ impl Server {
             received_at: self.now,
             start_deadline,
             reset_deadline,
+            write_deadline: envelope.map_or(Instant::NEVER, |_| self.get_write_deadline(origin)),
             ready_at: self.find_scan_arrival(origin).unwrap_or_else(|| self.replicator.get_arrival(self.now)),
             ticket: None,
             has_passed_long_queue: false,
@@ -290,11 +293,8 @@ impl Server {
         if is_large && self.must_queue_large_write(*partition) {
             return Some(Wait::LongQueue(*partition));
         }
-        let wait = self.execute_operation(
-            host,
-            request,
-            sees_pending || self.reply_timeouts.follows_uncertain_write(header),
-        );
+        let wait =
+            self.execute_operation(host, request, sees_pending || self.follows_uncertain_write(*partition));
         if is_write && wait.is_none() {
             self.superseded_writes.record_write(host, request, self.now);
         }

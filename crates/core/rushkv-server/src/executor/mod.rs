@@ -10,4 +10,5 @@ pub(crate) mod held_reads;
 pub(crate) mod request;
 pub(crate) mod tasks;
 mod ttl_writes;
+pub(crate) mod uncertain_writes;
 pub(crate) mod waiting;

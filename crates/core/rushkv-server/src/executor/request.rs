@@ -132,6 +132,8 @@ pub(crate) struct RequestHeader {
     pub start_deadline: Instant,
     /// The same if its connection has been reset. It is at most `start_deadline`.
     pub reset_deadline: Instant,
+    /// The adjusted time from which a native client may have reported the write as uncertain. See [`crate::compat::write_deadlines`].
+    pub write_deadline: Instant,
     /// The time that the lease or a confirmation must cover: the receipt, or the timeout of a blocking command.
     pub ready_at: Arrival,
     /// The load that the previous attempt waited for.

@@ -905,6 +905,7 @@ mod tests {
             received_at: Instant(arrival),
             start_deadline: Instant::NEVER,
             reset_deadline: Instant::NEVER,
+            write_deadline: Instant::NEVER,
             ready_at: Default::default(),
             ticket: None,
             has_passed_long_queue: false,

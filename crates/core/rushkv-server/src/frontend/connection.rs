@@ -10,6 +10,7 @@ use crate::compat::abandoned_pops::PopState;
 use crate::compat::input_ages::InputAges;
 use crate::compat::keyspace_scope::Assignment;
 use crate::compat::reply_timeouts::ReplyTimes;
+use crate::compat::write_deadlines::ConnectionClock;
 use crate::executor::tasks::Task;
 use crate::forwarding::pipelines::Pipelines;
 use crate::forwarding::tunnel::Tunnel;
@@ -136,6 +137,7 @@ pub(crate) struct Connection {
     /// The memory of the registered topics, if the connection is the link of a hub.
     pub link_bytes: Option<usize>,
     pub pops: PopState,
+    pub clock: ConnectionClock,
     pub resend_risk: ResendRisk,
     pub reply_times: ReplyTimes,
     /// The primaries in the last reply to `CLUSTER NODES`.

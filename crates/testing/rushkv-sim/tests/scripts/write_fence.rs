@@ -1,7 +1,8 @@
 //! A write whose client has got `UNCERTAIN` or has closed takes no effect after a later command, whatever its origin.
 
 use rushkv_sim::driver::{Endpoint, LinkEffect, MICROSECOND};
-use rushkv_sim::plan::Plan;
+use rushkv_sim::plan::{FaultKind, Plan};
+use rushkv_types::driver::ConnectionId;
 
 use crate::harness::{CRASH, Script, run_script};
 
@@ -82,4 +83,59 @@ fn unreconciled_primary_does_not_show_an_uncertain_write_as_absent() {
         assert!(!script.get_replica(backup).is_reconciled);
         assert_ne!(first_value, "null");
     });
+}
+
+#[test]
+fn read_waits_for_a_logged_uncertain_flush() {
+    let mut script = Script::start_cluster(1, |_| {});
+    let [primary, first, second] = script.get_members();
+    let session = script.open_session(primary);
+    assert_eq!(script.execute_in_session(session, "SET {a} old"), "OK");
+    script.inject_fault(&[first, second], FaultKind::Freeze, 3_000);
+    assert_eq!(script.execute_in_session(session, "FLUSHALL"), "UNCERTAIN");
+    assert_eq!(script.execute_in_session(session, "GET {a}"), "null");
+}
+
+/// Returns a script whose auditor gives up on a call after 1 s, and a session at the primary. `{s}:a` is `old`.
+fn start_native_cluster(seed: u64) -> (Script, ConnectionId) {
+    let mut script = Script::start_cluster(seed, |plan| plan.load.call_timeout_ms = 1_000);
+    script.execute_command("SET {s}:a old");
+    let session = script.open_session(script.get_primary());
+    (script, session)
+}
+
+#[test]
+fn uncertain_native_write_does_not_take_effect_after_a_write_of_another_client() {
+    for seed in 1..=4 {
+        let (mut script, session) = start_native_cluster(seed);
+        let (auditor, primary) = (script.get_auditor(), script.get_primary());
+        script.simulation.world.clocks.iter_mut().for_each(|clock| clock.wall_offset_ms -= 30_000);
+        script.impair_link(&[auditor], &[primary], LinkEffect::Hold, 1_100);
+        let write = script.submit_command("SET {s}:a uncertain");
+        script.wait_until(|script| script.is_finished(write));
+        assert_eq!(script.execute_in_session(session, "SET {s}:a new"), "OK");
+        script.run_for(3_000);
+        assert_eq!(script.execute_in_session(session, "GET {s}:a"), "new");
+    }
+}
+
+#[test]
+fn read_of_another_client_waits_for_a_logged_uncertain_native_write() {
+    for seed in 1..=4 {
+        let (mut script, session) = start_native_cluster(seed);
+        script.inject_fault(&script.get_members()[1..], FaultKind::Freeze, 2_000);
+        let write = script.submit_command("SET {s}:a uncertain");
+        script.wait_until(|script| script.is_finished(write));
+        assert_eq!(script.execute_in_session(session, "GET {s}:a"), "uncertain");
+    }
+}
+
+#[test]
+fn native_write_needs_no_further_attempt_after_an_idle_minute_and_succeeds_after_a_clock_step() {
+    let (mut script, _) = start_native_cluster(1);
+    script.run_for(60_000);
+    script.execute_command("SET {s}:a 1");
+    assert_eq!(script.count_probe("server_abandoned_write_refused"), 0);
+    script.simulation.world.clocks.iter_mut().for_each(|clock| clock.wall_offset_ms += 5_000);
+    assert_eq!(script.execute_command("SET {s}:a 2"), "OK");
 }

@@ -38,7 +38,10 @@ pub(super) fn run_native_handshake(server: &mut Server, call: &mut Invocation<'_
     server.get_partition_count()?;
     let wall_time = server.replicator.get_wall_time(server.now);
     let is_native = native::write_handshake_reply(call.writer.buffer, call.arguments[1], wall_time);
-    server.get_caller(call).is_native = is_native;
+    let clock =
+        crate::compat::write_deadlines::ConnectionClock::new(server.arrival_clock.adjust_time(server.now));
+    let connection = server.get_caller(call);
+    (connection.is_native, connection.clock) = (is_native, clock);
     Ok(())
 }
 

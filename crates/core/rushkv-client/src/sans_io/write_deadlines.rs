@@ -1,0 +1,75 @@
+//! Tells the primary from when a write may have been reported as uncertain, so that it passes no command of any other client.
+//!
+//! The deadline is in the *connection time* of the server: its monotonic time since the handshake. A report of that time is already
+//! old when it arrives, so the deadline is never late. See `journal/write-fence.md`.
+
+use rushkv_resp::native;
+use rushkv_types::{Duration, FeatureVersion, Instant};
+
+use super::calls::CallIndex;
+use super::{ClientCore, ServerIndex};
+
+/// The rates of two monotonic clocks differ by at most one part in this many.
+const DRIFT_DIVISOR: u32 = 1_000;
+/// A write keeps the previous deadline of its connection if that takes at most one part in this many of its time.
+const REUSE_DIVISOR: u32 = 16;
+
+/// What the client knows about the connection time of one connection.
+#[derive(Default)]
+pub(super) struct ConnectionClock {
+    /// The latest report, and the time of its receipt.
+    reported_time: Duration,
+    received_at: Instant,
+    /// The local time that the latest `Deadline` frame since that report stands for.
+    sent_deadline: Option<Instant>,
+}
+
+impl ConnectionClock {
+    pub fn new(reported_time: Duration, received_at: Instant) -> Self {
+        Self { reported_time, received_at, sent_deadline: None }
+    }
+
+    /// Appends a `Deadline` frame for the local time `deadline` to `output`, unless the previous one serves for a call of `duration`.
+    #[inline]
+    fn write_deadline(&mut self, output: &mut Vec<u8>, deadline: Instant, duration: Duration) {
+        if self
+            .sent_deadline
+            .is_none_or(|sent| sent > deadline || (deadline - sent) > duration / REUSE_DIVISOR)
+        {
+            self.sent_deadline = Some(deadline);
+            let elapsed = deadline - self.received_at;
+            native::write_deadline(
+                output,
+                self.reported_time.saturating_add(elapsed - elapsed / DRIFT_DIVISOR),
+            );
+        }
+    }
+}
+
+impl<Token> ClientCore<Token> {
+    /// Appends the deadline of the write `index` to the output for `server`.
+    #[inline]
+    pub(super) fn write_deadline(&mut self, index: CallIndex, server: ServerIndex) {
+        if self.feature_version < FeatureVersion::V2 {
+            return;
+        }
+        // A pipeline reports a batch as uncertain together with any of its predecessors.
+        let chain = std::iter::successors(Some(index), |&index| self.find_predecessor(index));
+        let deadline = chain.map(|index| self.compute_failure_time(index)).fold(Instant::NEVER, Instant::min);
+        let duration = deadline - self.get_submission_time(self.calls.get_call(index));
+        let link = &mut self.links[server as usize];
+        link.clock.write_deadline(&mut link.output, deadline, duration);
+    }
+
+    /// Returns the unfinished batch that the call `index` names as its predecessor.
+    fn find_predecessor(&self, index: CallIndex) -> Option<CallIndex> {
+        let call = self.calls.get_call(index);
+        let predecessor = call.batch?.predecessor?;
+        let session_slots = &self.partitions[self.get_partition_index(call.slot)].session_slots;
+        session_slots.find_call(predecessor.session_slot).filter(|&other| {
+            let sequence = self.calls.get_call(other).envelope.map(|envelope| envelope.sequence);
+            sequence == Some(predecessor.sequence)
+                && sequence < call.envelope.map(|envelope| envelope.sequence)
+        })
+    }
+}
