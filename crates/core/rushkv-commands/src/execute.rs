@@ -4,6 +4,7 @@ mod batch;
 mod clear;
 mod full_disk;
 
+use std::collections::BTreeSet;
 use std::mem::replace;
 
 use rushkv_resp::limits::{LimitError, check_limit};
@@ -37,9 +38,8 @@ const MIN_WRITE_LIMIT_BYTES: usize = 33 << 20;
 const MAX_UNCHARGED_ARGUMENTS: usize = 16;
 const WORK_UNITS_PER_ARGUMENT: u64 = 2;
 
-const TOO_MANY_EXPIRED_FIELDS: CommandError = CommandError::new_refusal(
-    "ERR more fields have expired than one request can delete; repeat a read of the hash alone",
-);
+const TOO_MANY_EXPIRED_FIELDS: CommandError =
+    CommandError::new_refusal("ERR more fields have expired than one request can delete; repeat the request");
 
 /// A condition of a transaction: `key` has not been written since it was watched.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -339,7 +339,11 @@ impl<'a> Execution<'a> {
             None => self.refuse_request(PANIC_ERROR),
             Some(Ok(())) => self.enforce_write_limit(records_reply),
             Some(Err(Abort::Oversized(error))) => self.refuse_request(error),
-            Some(Err(Abort::Refused(error))) => self.refuse_request(error),
+            Some(Err(Abort::Refused(error))) => {
+                self.discard_output();
+                self.continue_purges(&error, body.get_commands())?;
+                self.reply.write_error(error);
+            }
             Some(Err(Abort::Blocked)) => self.discard_output(),
             Some(Err(Abort::DoubtfulTime)) => {
                 self.is_time_doubtful = true;
@@ -451,7 +455,7 @@ impl<'a> Execution<'a> {
             let (reply_length, mutation_offset) = (self.reply.buffer.len(), self.mutations.mark_offset());
             let Err(failure) = self.run_handler(command, is_nested) else {
                 if self.options.audience.receives_events && command.is_write() {
-                    self.record_command_events(command, mutation_offset);
+                    self.record_command_events(command, reply_length, mutation_offset);
                 }
                 return Ok(());
             };
@@ -468,6 +472,9 @@ impl<'a> Execution<'a> {
             match failure {
                 Failure::Error(error) if error.is_refusal && is_nested => return Err(Abort::Refused(error)),
                 Failure::Error(error) => {
+                    if !has_deleted_expired_data {
+                        self.continue_purges(&error, &[command])?;
+                    }
                     self.reply.write_error(error);
                     return Ok(());
                 }
@@ -503,9 +510,15 @@ impl<'a> Execution<'a> {
     }
 
     #[cold]
-    fn record_command_events(&mut self, command: Command<'_>, mutation_offset: MutationMark) {
+    fn record_command_events(
+        &mut self,
+        command: Command<'_>,
+        reply_offset: usize,
+        mutation_offset: MutationMark,
+    ) {
         self.record_events(list_command_events(
             command,
+            &self.reply.buffer[reply_offset..],
             self.overlay.get_view(),
             self.mutations.iter_from(mutation_offset),
         ));
@@ -547,6 +560,24 @@ impl<'a> Execution<'a> {
             "{:?} read a key that it does not declare",
             command.spec
         );
+        Ok(())
+    }
+
+    /// Deletes expired fields of the keys of `commands` if they were too many for a transaction or script, which has been
+    /// discarded with its own deletions. Otherwise no repetition would make progress.
+    fn continue_purges(
+        &mut self,
+        error: &CommandError,
+        commands: &[Command<'_>],
+    ) -> std::result::Result<(), Miss> {
+        if !error.as_bytes().starts_with(TOO_MANY_EXPIRED_FIELDS.as_bytes()) {
+            return Ok(());
+        }
+        self.overlay = Overlay::new(self.overlay.get_base());
+        self.overlay.absorb_mutations(self.mutations)?;
+        for key in commands.iter().flat_map(Command::get_keys).collect::<BTreeSet<_>>() {
+            self.delete_if_expired(Key::from_user(key))?;
+        }
         Ok(())
     }
 

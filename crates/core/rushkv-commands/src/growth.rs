@@ -1,8 +1,9 @@
 //! Which commands may add data. A partition with a full disk refuses them, and runs the others.
 
+use crate::arguments::Keyword;
 use crate::command::Command;
 
-/// The writes that only delete data or change an expiry. Any other write, and any script, may add data.
+/// The writes that only delete data, change an expiry or publish. Any other write, and any script, may add data.
 const SHRINKING_COMMANDS: &[&str] = &[
     "blmpop",
     "blpop",
@@ -17,8 +18,13 @@ const SHRINKING_COMMANDS: &[&str] = &[
     "getdel",
     "getex",
     "hdel",
+    "hexpire",
+    "hexpireat",
     "hgetdel",
+    "hgetex",
     "hpersist",
+    "hpexpire",
+    "hpexpireat",
     "lmpop",
     "lpop",
     "lrem",
@@ -26,10 +32,13 @@ const SHRINKING_COMMANDS: &[&str] = &[
     "persist",
     "pexpire",
     "pexpireat",
+    "publish",
     "rkv.abandon",
     "rkv.confirm",
+    "rkv.publish",
     "rpop",
     "spop",
+    "spublish",
     "srem",
     "unlink",
     "xack",
@@ -51,7 +60,16 @@ impl Command<'_> {
             // The refusal of a return would lose its items.
             Some(_) if matches!(self.spec.name, "rkv.return" | "rkv.release") => false,
             Some(inner_command) => inner_command.may_add_data(),
-            None => self.is_write() && !SHRINKING_COMMANDS.contains(&self.spec.name),
+            None => match self.spec.name {
+                "xgroup" => !matches!(
+                    Keyword::new(self.arguments[1]).as_bytes(),
+                    b"destroy" | b"delconsumer" | b"help"
+                ),
+                "bitfield" => self.arguments[2..]
+                    .iter()
+                    .any(|word| matches!(Keyword::new(word).as_bytes(), b"set" | b"incrby")),
+                name => self.is_write() && !SHRINKING_COMMANDS.contains(&name),
+            },
         }
     }
 }
@@ -72,6 +90,20 @@ mod tests {
         for name in SHRINKING_COMMANDS {
             assert!(find_command(name.as_bytes()).is_some_and(|spec| spec.is_write()), "{name}");
         }
+    }
+
+    #[test]
+    fn the_subcommand_decides_for_groups_and_bit_fields() {
+        for line in [
+            "XGROUP DESTROY k g",
+            "XGROUP DELCONSUMER k g c",
+            "BITFIELD set GET u8 0",
+            "HEXPIRE k 0 FIELDS 1 f",
+            "PUBLISH c m",
+        ] {
+            assert!(!may_add_data(line), "{line}");
+        }
+        assert!(may_add_data("XGROUP CREATE k g 0") && may_add_data("BITFIELD k GET u8 0 INCRBY u8 0 1"));
     }
 
     #[test]

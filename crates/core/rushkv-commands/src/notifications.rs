@@ -8,11 +8,12 @@ use rushkv_types::WallTime;
 use serde::{Deserialize, Serialize};
 
 use crate::arguments::Keyword;
+use crate::collection::encode_member_element;
 use crate::command::Command;
 use crate::mutation::{Change, Mutation};
 use crate::publications::Publication;
 use crate::stream::layout::StreamElement;
-use crate::view::{Header, Keyspace, View};
+use crate::view::{Header, Key, Keyspace, View};
 
 /// The channel of the events of one key is this and the key.
 pub const KEYSPACE_PREFIX: &[u8] = b"__keyspace@0__:";
@@ -122,6 +123,8 @@ struct Effect {
     has_new_entry: bool,
     has_new_consumer: bool,
     has_fewer_members: bool,
+    /// A `BITFIELD` whose writes have all failed has lengthened the string.
+    has_only_padding: bool,
     /// That of the key or of a field.
     next_deadline: Option<WallTime>,
 }
@@ -187,9 +190,10 @@ pub(crate) fn list_field_expiry_events<'a>(
     events
 }
 
-/// Returns the events and deadlines of `command`, which has yielded `mutations`. A script lists those of its calls itself.
+/// Returns the events and deadlines of `command`, which has yielded `reply` and `mutations`. A script lists those of its calls itself.
 pub(crate) fn list_command_events<'a>(
-    mut command: Command<'_>,
+    mut command: Command<'a>,
+    reply: &[u8],
     view: &dyn View,
     mutations: impl Iterator<Item = Mutation<'a>>,
 ) -> Vec<Publication> {
@@ -202,6 +206,7 @@ pub(crate) fn list_command_events<'a>(
     let mut effects = summarize_mutations(view, command.spec.name.starts_with('x'), mutations);
     let mut events = list_deadlines(&effects);
     let name = command.spec.name;
+    add_implicit_effects(command, reply, view, &mut effects);
     let steps: Vec<_> = match describe_move(command).filter(|_| !effects.is_empty()) {
         Some(steps) => steps.map(|(key, event_type, is_source)| (key, Some((event_type, is_source)))).into(),
         None => command.get_keys().into_iter().map(|key| (key, None)).collect(),
@@ -229,6 +234,41 @@ pub(crate) fn list_command_events<'a>(
         }
     }
     events
+}
+
+/// Adds what Valkey reports of `command` although its mutations do not show it.
+fn add_implicit_effects<'a>(
+    command: Command<'a>,
+    reply: &[u8],
+    view: &dyn View,
+    effects: &mut BTreeMap<&'a [u8], Effect>,
+) {
+    let arguments = command.arguments;
+    match command.spec.name {
+        "ltrim" if matches!(view.get_header(Key::from_user(arguments[1])), Ok(Some(_))) => {
+            effects.entry(arguments[1]).or_default();
+        }
+        "xgroup" if is_keyword(arguments[1], "setid") => _ = effects.entry(arguments[2]).or_default(),
+        "bitfield" => {
+            let is_write = |word: &&&[u8]| is_keyword(word, "set") || is_keyword(word, "incrby");
+            let is_null = |line: &&[u8]| matches!(*line, b"$-1\r" | b"_\r");
+            let has_failed = reply.split(|&byte| byte == b'\n').filter(is_null).count()
+                == arguments[2..].iter().filter(is_write).count();
+            effects.values_mut().for_each(|effect| effect.has_only_padding = has_failed);
+        }
+        // A field that is set to its value and its deadline has no mutation.
+        "hsetex" => {
+            let first_field = arguments[2..].iter().skip_while(|word| !is_keyword(word, "fields")).nth(2);
+            let key = Key::from_user(arguments[1]);
+            if let Some((effect, field)) = effects.get_mut(key.name).zip(first_field)
+                && !(effect.has_written_element || effect.has_deleted_element)
+            {
+                effect.has_written_element =
+                    matches!(view.get_element(key, &encode_member_element(field)), Ok(Some(_)));
+            }
+        }
+        _ => {}
+    }
 }
 
 fn is_keyword(argument: &[u8], keyword: &str) -> bool {
@@ -310,7 +350,7 @@ fn describe_effect(command: Command<'_>, effect: Effect) -> Vec<EventType> {
         "set" | "setnx" | "getset" | "mset" | "msetnx" | "bitop" => vec![(b'$', "set")],
         "incr" | "decr" | "incrby" | "decrby" => vec![(b'$', "incrby")],
         "incrbyfloat" | "append" | "setrange" | "setbit" => vec![(b'$', name)],
-        "bitfield" => vec![(b'$', "setbit")],
+        "bitfield" if !effect.has_only_padding => vec![(b'$', "setbit")],
         "pfadd" | "pfmerge" => vec![(b'$', "pfadd")],
         "expire" | "pexpire" | "expireat" | "pexpireat" => vec![NEW_DEADLINE],
         "getex" | "persist" => vec![if effect.has_deadline { NEW_DEADLINE } else { (b'g', "persist") }],

@@ -106,7 +106,7 @@ pub(crate) fn scan_headers(
 }
 
 /// Returns the first position beyond the key `start` before which the engine stores the bytes of `step`, if there is one.
-fn find_step_end(
+pub(crate) fn find_step_end(
     engine: &dyn Engine,
     start: &[u8],
     build_key: impl Fn(u64) -> Vec<u8>,

@@ -6,7 +6,7 @@ use rushkv_types::{ReplicaId, Version, WallTime};
 
 use crate::layout;
 use crate::object::OwnedHeader;
-use crate::scan::{HeaderScan, MAX_STEP_BYTES, read_snapshot, scan_headers};
+use crate::scan::{HeaderScan, MAX_STEP_BYTES, find_step_end, read_snapshot, scan_headers};
 
 /// A step of the sweep ends once it has read this many bytes per requested header.
 const SWEEP_BYTES_PER_HEADER: usize = 512;
@@ -14,6 +14,8 @@ const SWEEP_BYTES_PER_HEADER: usize = 512;
 const MAX_EXPIRED_KEYS_PER_STEP: usize = 128;
 /// The same limit for the mutations that delete expired fields. It allows for about 1,000 short ones.
 const MAX_PURGE_BYTES_PER_STEP: usize = if cfg!(test) { 4 << 10 } else { 128 << 10 };
+/// The first pass after a promotion starts at the first key if it has at most this many steps.
+const MAX_ORDERED_STEP_COUNT: u64 = 40;
 
 /// What the sweep does with a key.
 pub(crate) enum Cleanup {
@@ -47,6 +49,8 @@ pub(crate) struct SweepStep {
     pub replica: ReplicaId,
     pub keyspace: Keyspace,
     pub cursor: u64,
+    /// If present, the step ignores `cursor`, and starts after this many 65,536ths of the stored bytes.
+    pub start_fraction: Option<u16>,
     /// The step reads about this many headers at most.
     pub header_count: usize,
     /// The latest deadline that has passed.
@@ -66,7 +70,16 @@ pub(crate) struct SweepPage {
     pub next_cursor: u64,
 }
 
-pub(crate) fn find_expired_keys(engine: &dyn Engine, step: SweepStep) -> StorageResult<SweepPage> {
+pub(crate) fn find_expired_keys(engine: &dyn Engine, mut step: SweepStep) -> StorageResult<SweepPage> {
+    if let Some(fraction) = step.start_fraction {
+        let SweepStep { replica, keyspace, .. } = step;
+        let range = layout::build_keyspace_range(replica, keyspace, 0);
+        let byte_count =
+            ((engine.estimate_size(&range.start, &range.end) * u64::from(fraction)) >> u16::BITS) as usize;
+        let build_key = |position| layout::build_keyspace_range(replica, keyspace, position).start;
+        let scan = HeaderScan { keyspace, cursor: 0, header_count: 0, byte_count };
+        step.cursor = find_step_end(engine, &range.start, build_key, scan).unwrap_or(0);
+    }
     read_snapshot(engine, |snapshot| {
         let purge_bytes = MAX_PURGE_BYTES_PER_STEP;
         StepReader { engine, snapshot, step, purge_bytes, element_bytes: 0, expired_keys: Vec::new() }
@@ -200,15 +213,26 @@ pub(crate) struct SweepProgress {
     pub cursors: [u64; 2],
     /// A whole pass has found no damaged hash. Only another primary can damage one.
     pub is_audited: bool,
-    has_found_damage: bool,
+    /// The current pass has found a damaged hash, or has omitted the first keys.
+    is_audit_incomplete: bool,
+    has_started: bool,
 }
 
 impl SweepProgress {
+    /// Returns whether the next step of the user keys starts at a random position. Otherwise changes of primary that are more
+    /// frequent than passes would keep the sweep from the last keys. `step_count` is the length of a pass.
+    pub fn take_random_start(&mut self, step_count: u64) -> bool {
+        let is_random =
+            !std::mem::replace(&mut self.has_started, true) && step_count > MAX_ORDERED_STEP_COUNT;
+        self.is_audit_incomplete |= is_random;
+        is_random
+    }
+
     pub fn record_page(&mut self, page: &SweepPage) {
         self.cursors[page.keyspace as usize] = page.next_cursor;
-        self.has_found_damage |= page.expired_keys.iter().any(|(key, _)| key.is_damaged());
+        self.is_audit_incomplete |= page.expired_keys.iter().any(|(key, _)| key.is_damaged());
         if page.keyspace == Keyspace::User && page.next_cursor == 0 {
-            self.is_audited = !std::mem::take(&mut self.has_found_damage);
+            self.is_audited = !std::mem::take(&mut self.is_audit_incomplete);
         }
     }
 }

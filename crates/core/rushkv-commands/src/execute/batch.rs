@@ -58,6 +58,7 @@ impl Execution<'_> {
                 Err(Abort::Refused(error)) => {
                     self.reply.buffer.truncate(reply_length);
                     self.mutations.truncate(mutation_offset);
+                    self.continue_purges(&error, step)?;
                     self.reply.write_error(error);
                 }
                 Err(Abort::DoubtfulTime) if executed_count > 0 => {

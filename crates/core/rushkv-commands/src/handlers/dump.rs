@@ -1,7 +1,7 @@
 //! `DUMP` and `RESTORE`, in Redis's format.
 
 use rushkv_rdb::{Error as PayloadError, PayloadWriter, Value, decode_payload};
-use rushkv_resp::limits::{LimitError, MAX_KEY_BYTES, MAX_VALUE_BYTES, check_limit};
+use rushkv_resp::limits::{LimitError, MAX_KEY_BYTES, MAX_REQUEST_BYTES, MAX_VALUE_BYTES, check_limit};
 use rushkv_types::WallTime;
 
 use super::expiry::{TimeFormat, describe_invalid_time};
@@ -21,6 +21,9 @@ const PAYLOAD_BYTES_PER_WORK_UNIT: usize = 2;
 /// The decoder counts 24 bytes for each string, which is more than its mutation needs. Every value of `DUMP` whose
 /// mutations fit in one request decodes to less than this.
 pub(crate) const MAX_DECODED_BYTES: usize = 128 << 20;
+/// A stream entry fits in one `XADD` with any key, if each of its strings counts with [`ARGUMENT_OVERHEAD_BYTES`].
+const MAX_ENTRY_BYTES: usize = MAX_REQUEST_BYTES - 4 * MAX_KEY_BYTES;
+const ARGUMENT_OVERHEAD_BYTES: usize = 12;
 /// The lowest limit of an attempt to decode a payload.
 const MIN_DECODED_BYTES: usize = 256 << 10;
 /// The decoded value, the copy that is sorted, and the mutations.
@@ -164,7 +167,7 @@ fn parse_restore_options(mut options: &[&[u8]]) -> Result<(bool, TimeFormat)> {
     Ok((may_replace, time_format))
 }
 
-/// Fails if a string, item, field or member of `value` is too large to be stored.
+/// Fails if a string, item, field, member or stream entry of `value` is too large to be stored.
 pub fn check_value_sizes(value: &Value<'_>) -> std::result::Result<(), LimitError> {
     let check_name = |name: &[u8]| check_limit("field or member", name.len(), MAX_KEY_BYTES);
     let check_string = |string: &[u8]| check_limit("value", string.len(), MAX_VALUE_BYTES);
@@ -180,7 +183,11 @@ pub fn check_value_sizes(value: &Value<'_>) -> std::result::Result<(), LimitErro
         }
         Value::SortedSet(members) => members.iter().try_for_each(|member| check_name(&member.0)),
         Value::Stream(stream) => {
-            stream.entries.iter().flat_map(|entry| &entry.1).try_for_each(|string| check_string(string))?;
+            for (_, strings) in &stream.entries {
+                strings.iter().try_for_each(|string| check_string(string))?;
+                let entry_bytes = strings.iter().map(|string| string.len() + ARGUMENT_OVERHEAD_BYTES).sum();
+                check_limit("stream entry", entry_bytes, MAX_ENTRY_BYTES)?;
+            }
             let consumers =
                 stream.groups.iter().flat_map(|group| &group.consumers).map(|consumer| &consumer.name);
             stream
@@ -281,4 +288,26 @@ fn put_value(context: &mut Context<'_>, key: Key<'_>, header: Header<'_>, value:
     }
     context.put_header(key, header);
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use rushkv_rdb::{StreamId, StreamValue};
+
+    use super::*;
+
+    #[test]
+    fn stream_entry_must_fit_in_one_request() {
+        let string = vec![0; 7 << 20];
+        let check_entry = |string_count| {
+            let entries = vec![(StreamId::MAX, vec![string[..].into(); string_count])];
+            check_value_sizes(&Value::Stream(StreamValue {
+                counters: Default::default(),
+                entries,
+                groups: Vec::new(),
+            }))
+        };
+        assert_eq!(check_entry(4), Ok(()));
+        assert_eq!(check_entry(6).unwrap_err().subject, "stream entry");
+    }
 }

@@ -78,6 +78,15 @@ fn doubtful_deadline_of_a_field_gives_no_reply() {
 
 #[test]
 fn repeated_reads_delete_any_number_of_expired_fields() {
+    check_repeated_request(|partition| partition.run_line("HLEN h"), ":1");
+    check_repeated_request(
+        |partition| partition.run_line("EVAL return(redis.call('HLEN',KEYS[1])) 1 h"),
+        ":1",
+    );
+    check_repeated_request(|partition| partition.run_lines(&["INCR n", "HLEN h"], &[]), "*2 :1 :1");
+}
+
+fn check_repeated_request(run_request: fn(&mut Partition) -> String, expected: &str) {
     let mut partition = Partition::default();
     for batch in 0..3 {
         let fields: String = (0..50_000).map(|index| format!(" {batch}.{index} v")).collect();
@@ -85,6 +94,6 @@ fn repeated_reads_delete_any_number_of_expired_fields() {
     }
     partition.run_line("HSET h persistent v");
     partition.now = 10;
-    assert!(partition.run_line("HLEN h").starts_with("-ERR more fields have expired"));
-    assert_eq!(partition.run_line("HLEN h"), ":1");
+    assert!(run_request(&mut partition).starts_with("-ERR more fields have expired"));
+    assert_eq!(run_request(&mut partition), expected);
 }

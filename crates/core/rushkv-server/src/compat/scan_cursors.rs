@@ -178,6 +178,14 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "the scan repeats its slot")]
+    fn known_issue_token_does_not_survive_a_restart() {
+        let cursor = ScanCursors::new(Random::new(1)).create_cluster_cursor(POSITION, true);
+        let position = ScanCursors::new(Random::new(2)).find_position(cursor, true);
+        assert_eq!(position, Some(POSITION), "the scan repeats its slot");
+    }
+
+    #[test]
     fn partition_cursor_never_exceeds_its_position() {
         let mut cursors = ScanCursors::new(Random::new(1));
         assert_eq!(cursors.find_position(POSITION, true), None);

@@ -301,15 +301,30 @@ impl Server {
         }
     }
 
+    /// Returns whether a blocked request reads for a group whose stream may have expired. No write announces that.
+    fn may_have_lost_stream(&self, order: BlockingOrder) -> bool {
+        self.waiting.blocked.requests[&order].request.visit_request(|request| {
+            let condition = request.commands[0].get_blocking_condition().expect("the command has blocked");
+            let (partition, time) =
+                (request.header.partition, self.replicator.get_wall_clock().get_earliest_time(self.now));
+            condition.group_member.is_some()
+                && condition.keys.iter().any(|key| self.store.may_be_absent(partition, key, time))
+        })
+    }
+
     /// Wakes the blocked requests whose timeout has passed or whose input has ended, and runs the due rechecks.
     pub(crate) fn check_blocked_requests(&mut self, host: &mut dyn Host) {
         let (now, hold_timeout) = (self.replicator.get_arrival(self.now), self.settings.hold_timeout);
         while let Some(&(due_at, order)) = self.waiting.blocked.by_due_time.first()
             && due_at <= now.time
         {
+            let has_lost_stream = self.may_have_lost_stream(order);
             let blocked = self.waiting.blocked.requests.get_mut(&order).expect("it is blocked");
             let RequestHeader { origin, partition, .. } = blocked.request.header;
-            if now.time >= blocked.deadline || self.clients.has_input_ended(origin.connection) {
+            if now.time >= blocked.deadline
+                || has_lost_stream
+                || self.clients.has_input_ended(origin.connection)
+            {
                 self.waiting.wake_blocked_request(order, now);
                 continue;
             }

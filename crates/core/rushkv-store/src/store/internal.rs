@@ -1,7 +1,7 @@
 //! Reads and writes that the server makes on its own behalf.
 
-use rushkv_commands::{Miss, MutationBuffer, View};
-use rushkv_types::PartitionId;
+use rushkv_commands::{Key, Miss, MutationBuffer, View};
+use rushkv_types::{PartitionId, WallTime};
 
 use super::{Store, get_partition};
 use crate::view::{CacheView, ViewLimits};
@@ -34,6 +34,14 @@ impl Store {
         }
         let version = call.next_version.expect("an internal write has a version");
         Ok((result, Some(self.stage_mutations(call, version, false))))
+    }
+
+    /// Returns whether the partition is open, and its cache does not show that the user key `name` exists at `time`.
+    pub fn may_be_absent(&self, id: PartitionId, name: &[u8], time: WallTime) -> bool {
+        self.is_partition_open(id) && {
+            let object = get_partition(&self.partitions, id).cache.find_object(Key::from_user(name));
+            object.and_then(|object| object.get_header().ok()?).is_none_or(|header| header.is_expired(time))
+        }
     }
 
     /// Returns whether a job has executed the request with `ticket`, and no other write has been logged since.

@@ -198,10 +198,15 @@ impl Store {
                 ),
                 Keyspace::User => wall_time.max(state.time),
             };
+            let step_count = state.key_count / self.settings.sweep_headers as u64;
+            let start_fraction = (keyspace == Keyspace::User
+                && partition.sweep.take_random_start(step_count))
+            .then(|| self.random.draw_u64() as u16);
             let ticket = self.begin_wait(id, None, 1);
             self.sweep.ticket = Some(ticket);
             let (replica, header_count) = (promotion.replica, self.settings.sweep_headers);
-            let step = SweepStep { replica, keyspace, cursor, header_count, time, audits_hashes };
+            let step =
+                SweepStep { replica, keyspace, cursor, start_fraction, header_count, time, audits_hashes };
             submit_job(host, JobLane::Bulk, move |engine| {
                 let page = find_expired_keys(engine, step)?;
                 Ok(Completion::Swept(promotion, ticket, page))

@@ -343,6 +343,56 @@ fn the_sweep_deletes_expired_fields_that_nobody_reads() {
 }
 
 #[test]
+fn a_job_purges_thousands_of_cached_fields() {
+    let mut harness = open_harness(1 << 30);
+    harness.run_command("HSET h permanent v");
+    for index in 0..2_000 {
+        harness.run_command(&format!("HSETEX h PX 100 FIELDS 1 field{index} v"));
+    }
+    harness.wall_time += 100;
+    attempt_command(&mut harness, "HLEN h", None);
+}
+
+#[test]
+fn the_sweep_reaches_all_keys_if_promotions_are_more_frequent_than_passes() {
+    let mut harness = Harness::new(StoreSettings { sweep_headers: 10, ..StoreSettings::default() }, 1);
+    harness.run_turn();
+    for index in 0..1_000 {
+        harness.run_command(&format!("SET key{index} v{}", if index % 50 == 0 { " PX 100" } else { "" }));
+    }
+    harness.wall_time += 100;
+    for _ in 0..50 {
+        restart_cold(&mut harness);
+        run_sweep_turns(&mut harness, 100);
+    }
+    harness.run_checkpoint();
+    assert_eq!(harness.store.get_key_count(PARTITION), Some(980));
+}
+
+#[test]
+#[should_panic(expected = "expired keys remain")]
+fn known_issue_large_values_slow_the_sweep() {
+    let (mut harness, value) = (open_harness(1 << 30), "v".repeat(24_000));
+    for index in 0..500 {
+        harness
+            .run_command(&format!("SET key{index} {value}{}", if index % 50 == 0 { " PX 100" } else { "" }));
+    }
+    restart_cold(&mut harness);
+    harness.wall_time += 100;
+    run_sweep_turns(&mut harness, 50);
+    harness.run_checkpoint();
+    assert_eq!(harness.store.get_key_count(PARTITION), Some(490), "expired keys remain");
+}
+
+fn run_sweep_turns(harness: &mut Harness, turn_count: usize) {
+    for _ in 0..turn_count {
+        harness.run_turn();
+        let call = harness.build_call(None);
+        harness.log.extend(harness.store.delete_expired_keys(call, false).map(<[u8]>::to_vec));
+    }
+}
+
+#[test]
 fn small_partitions_hardly_delay_the_sweep_of_a_large_one() {
     // One pass has 20 steps of five turns each.
     check_sweep_duration(10_000, 5, 200);
@@ -375,11 +425,7 @@ fn check_sweep_duration(key_count: u64, small_count: u32, turn_count: usize) {
         harness.store.promote_partition(&mut harness.host, PartitionId(PARTITION.0 + offset), entries);
     }
     harness.wall_time += 100;
-    for _ in 0..turn_count {
-        harness.run_turn();
-        let call = harness.build_call(None);
-        harness.log.extend(harness.store.delete_expired_keys(call, false).map(<[u8]>::to_vec));
-    }
+    run_sweep_turns(&mut harness, turn_count);
     harness.run_checkpoint();
     assert_eq!(harness.store.get_key_count(PARTITION), Some(key_count / 100 * 99));
 }

@@ -48,7 +48,7 @@ fn entry_reaches_every_reader_and_one_consumer_of_each_group() {
 
 #[test]
 fn blocked_consumer_fails_when_its_group_ends() {
-    for command in ["DEL {s}", "XGROUP DESTROY {s} g", "RKV.PARTITION 0 FLUSHALL"] {
+    for command in ["DEL {s}", "PEXPIRE {s} 100", "XGROUP DESTROY {s} g", "RKV.PARTITION 0 FLUSHALL"] {
         let mut script = Script::start_cluster(1, |_| {});
         let session = script.open_session(script.get_primary());
         script.execute_in_session(session, "XGROUP CREATE {s} g $ MKSTREAM");
@@ -56,6 +56,26 @@ fn blocked_consumer_fails_when_its_group_ends() {
         script.execute_in_session(session, command);
         assert_eq!(script.read_session_text(consumer), "NOGROUP", "{command}");
     }
+}
+
+/// The server cannot tell a repeated command from a new one.
+#[test]
+#[should_panic(expected = "the reader has missed an entry")]
+fn known_issue_repeated_read_of_new_entries_misses_those_of_a_failover() {
+    run_script(|script| {
+        const READ: &str = "XREAD COUNT 1 BLOCK 0 STREAMS {s} $";
+        block_reader(script, READ);
+        script.inject_fault(&[script.get_primary()], crate::harness::CRASH, 5_000);
+        script.execute_command("XADD {s} 1 f first");
+        script.run_for(500);
+        let reader = block_reader(script, READ);
+        script.execute_command("XADD {s} 2 f second");
+        assert_eq!(
+            script.read_session_text(reader),
+            format_read("1-0", "first"),
+            "the reader has missed an entry"
+        );
+    });
 }
 
 #[test]

@@ -74,12 +74,7 @@ fn random_commands_yield_the_notifications_of_valkey() {
         comparison.compare_command(&arguments).unwrap();
         let (actual, expected) = (take_messages(&mut comparison.partition), read_messages(&mut subscriber));
         message_count += expected.len();
-        // Valkey reports these even if they change nothing, and no `BITFIELD` that only lengthens its string.
-        let is_known_difference = match arguments[0] {
-            b"LTRIM" | b"XGROUP" | b"HSETEX" => comparison.partition.mutations.is_empty(),
-            name => name == b"BITFIELD" && expected.iter().all(|message| message.ends_with(" new")),
-        };
-        if actual != expected && !is_known_difference {
+        if actual != expected {
             let text = arguments.join(&b' ').escape_ascii().to_string();
             differences
                 .entry((arguments[0], actual.len(), expected.len()))
