@@ -35,6 +35,7 @@ mod settings;
 pub use admin::statistics::{Metric, ServerCounters, ServerStatistics};
 pub use admission::shedding::find_sheddable_command;
 
+pub use compat::undelivered_items::SAVED_RETURNS_FILE_NAME;
 pub use frontend::single_shard::execute_single_shard_command;
 pub use frontend::users::{InvalidPasswordHash, PasswordHash, SALT_BYTES, User, UserRole};
 pub use rushkv_session::DEFAULT_USER_NAME;

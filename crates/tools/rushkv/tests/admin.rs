@@ -2,13 +2,10 @@
 
 mod common;
 
-use std::io::Write;
-use std::net::Shutdown;
-
 use anyhow::ensure;
 use common::{
     ClusterSettings, KEY_COUNT, PlainClient, Role, TIMEOUT, TestCluster, count_keys, execute_on_primary,
-    parse_redirect, wait_until, write_keys,
+    wait_until, write_keys,
 };
 use rushkv_manager::admin::ServerStatus;
 
@@ -65,39 +62,18 @@ fn fetch_metric(address: &str, name: &str) -> u64 {
     info.lines().find_map(|line| line.strip_prefix(name)?.strip_prefix(':')?.parse().ok()).expect(name)
 }
 
-/// Returns a cluster, and the name of a server with a popped item that neither its key nor its dead letters accept.
+/// Returns a cluster, and the name of a server with a popped item that has no receipt, and that its dead letters do not accept.
 fn start_cluster_with_undelivered_item() -> (TestCluster, String) {
     let settings = ClusterSettings { server_count: 4, partition_count: 4, ..ClusterSettings::default() };
-    let cluster = TestCluster::start_without_failover(settings);
-    let seed = cluster.get_node("server-0").address.clone();
-    execute_on_primary(&seed, "RPUSH {q} item");
-    execute_on_primary(&seed, "SET {q}:rkv-undelivered text");
-    let reply = PlainClient::connect(&seed).execute_command("LLEN {q}");
-    let address = parse_redirect(&reply).unwrap_or(&seed);
-    let mut names = cluster.list_nodes(Role::Server).into_iter();
-    let name = names.find(|name| cluster.get_node(name).address == address).unwrap();
-    cluster.set_faults(&name, &["stall-disk"]).unwrap();
-    let require_stall = || {
-        ensure!(std::fs::read_to_string(&cluster.get_node(&name).log_file)?.contains("stall-disk"));
-        Ok(())
-    };
-    wait_until(TIMEOUT, require_stall).unwrap();
-    let [mut consumer, _writer] = ["BLPOP {q} 0\r\n", "SADD {q} member\r\n"].map(|request| {
-        let (mut client, write_count) = (PlainClient::connect(address), fetch_metric(address, "writes"));
-        client.stream.write_all(request.as_bytes()).unwrap();
-        let require_write = || {
-            ensure!(fetch_metric(address, "writes") > write_count, "{request:?} has no log entry");
-            Ok(())
-        };
-        wait_until(TIMEOUT, require_write).unwrap();
-        client
-    });
-    consumer.stream.shutdown(Shutdown::Write).unwrap();
-    cluster.set_faults(&name, &[]).unwrap();
-    assert!(consumer.read_reply().unwrap().starts_with("-UNCERTAIN"));
-    assert_eq!(fetch_metric(address, "pending_returns"), 1);
+    let (mut cluster, name) = (TestCluster::start_in_memory(settings), "server-0");
+    let address = cluster.get_node(name).address.clone();
+    execute_on_primary(&address, "SET {q}:rkv-undelivered text");
+    cluster.stop_node(name).unwrap();
+    common::saved_returns::save_return(&cluster.get_node(name).data_dir, 4);
+    cluster.restart_nodes(&[name]).unwrap();
     cluster.wait_until_healthy(TIMEOUT).unwrap();
-    (cluster, name)
+    assert_eq!(fetch_metric(&address, "pending_returns"), 1);
+    (cluster, name.to_owned())
 }
 
 #[test]

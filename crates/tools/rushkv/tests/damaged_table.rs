@@ -104,6 +104,22 @@ fn damaged_store_is_rebuilt_from_the_other_members() {
 }
 
 #[test]
+fn repair_keeps_the_saved_items_of_pops() {
+    let mut cluster = TestCluster::start(3);
+    let partition_count = cluster.fetch_status().unwrap().partitions.len() as u32;
+    damage_table_and_wait_for_exit(&mut cluster);
+    common::saved_returns::save_return(&cluster.get_node(DAMAGED_SERVER).data_dir, partition_count);
+    cluster.restart_nodes(&[DAMAGED_SERVER]).unwrap();
+    assert_repair(&mut cluster);
+    let require_dead_letter = || {
+        let reply = execute_on_primary(&cluster.list_addresses()[0], "HVALS {q}:rkv-undelivered");
+        ensure!(reply == "[item]", "the dead letters are {reply}");
+        Ok(())
+    };
+    wait_until(TIMEOUT, require_dead_letter).unwrap();
+}
+
+#[test]
 fn table_that_is_deleted_from_an_idle_server_is_noticed_without_a_read() {
     let mut cluster = TestCluster::start(3);
     write_keys_to_tables(&cluster);

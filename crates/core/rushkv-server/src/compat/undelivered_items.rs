@@ -17,6 +17,7 @@ use rushkv_types::driver::{ConnectionId, Host, JobLane, JobOutput};
 use rushkv_types::storage::{Disk, StorageResult};
 use rushkv_types::{Duration, EntryId, FeatureVersion, Instant, PartitionId};
 
+pub use super::saved_returns::SAVED_RETURNS_FILE_NAME;
 use super::saved_returns::{SavedReturn, read_returns, write_returns};
 use crate::Server;
 use crate::executor::execution::Submission;

@@ -27,7 +27,9 @@ pub(super) fn empty_released_store(disk: &FileDisk, engine_path: &Path) -> anyho
         }
     }
     File::open(engine_path)?.sync_all()?;
-    for (name, _) in disk.list_files()?.into_iter().filter(|(name, _)| name != RELEASED_MARKER) {
+    // No member has the saved items of a pop without a receipt.
+    let kept_names = [RELEASED_MARKER, rushkv_server::SAVED_RETURNS_FILE_NAME];
+    for (name, _) in disk.list_files()?.into_iter().filter(|(name, _)| !kept_names.contains(&name.as_str())) {
         disk.remove_file(&name)?;
     }
     disk.sync_directory()?;

@@ -5,6 +5,7 @@
 mod keys;
 pub mod late_reader;
 mod plain_client;
+pub mod saved_returns;
 pub mod secure_cluster;
 
 use std::ops::{Deref, DerefMut};
