@@ -6,6 +6,9 @@ use rushkv_types::{Address, Duration};
 
 use crate::{ClusterPin, FenceTable};
 
+/// A longer timeout counts as this one, so that no sum or multiple overflows.
+pub(crate) const MAX_TIMEOUT: Duration = Duration::from_secs(365 * 24 * 3600);
+
 /// A user name and password. `Debug` omits the password.
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Credentials {
@@ -85,6 +88,15 @@ pub struct ClientSettings {
 }
 
 impl ClientSettings {
+    /// Lowers the timeouts to [`MAX_TIMEOUT`].
+    pub(crate) fn limit_timeouts(&mut self) {
+        let timeouts = [&mut self.call_timeout, &mut self.connection_timeout, &mut self.expiry_margin];
+        timeouts
+            .into_iter()
+            .chain(&mut self.reply_timeout)
+            .for_each(|timeout| *timeout = MAX_TIMEOUT.min(*timeout));
+    }
+
     /// Returns `addresses`, followed by the other servers that a client with a clone of these settings has learned.
     pub fn list_known_addresses(&self) -> Vec<Address> {
         let mut learned_addresses = self.cluster.list_addresses();

@@ -12,8 +12,8 @@ mod sim;
 mod standby;
 mod tracked_output;
 
+use std::io::Write;
 use std::path::Path;
-use std::process::ExitCode;
 
 use clap::{CommandFactory, Parser, Subcommand};
 use rushkv_cli_support::{frontend, output, reload};
@@ -98,18 +98,16 @@ fn run_command(command: Command) -> anyhow::Result<()> {
     }
 }
 
-fn main() -> ExitCode {
+fn main() {
     // Nearly every file that a subcommand or RocksDB creates holds data or credentials.
     rustix::process::umask(Mode::RWXG | Mode::RWXO);
     rushkv_commands::install_panic_hook();
     let arguments =
         node::config_file::expand_config_file(&Arguments::command(), std::env::args_os().collect());
     let result = arguments.and_then(|arguments| run_command(Arguments::parse_from(arguments).command));
-    match result.and_then(|()| output::check_output()) {
-        Ok(()) => ExitCode::SUCCESS,
-        Err(error) => {
-            eprintln!("error: {error:#}");
-            ExitCode::FAILURE
-        }
+    if let Err(error) = result.and_then(|()| output::check_output()) {
+        _ = std::io::stdout().flush();
+        eprintln!("error: {error:#}");
+        node::exit_process(1);
     }
 }

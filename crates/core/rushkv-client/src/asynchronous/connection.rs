@@ -12,6 +12,7 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use super::config::{ClientConfig, Stream};
 use super::race::race_attempts;
 use crate::CLUSTER_COMMAND;
+use crate::settings::MAX_TIMEOUT;
 
 /// The delay before [`Connection::open_any`] also tries the next address.
 const CONNECT_STAGGER: Duration = Duration::from_millis(50);
@@ -34,7 +35,7 @@ impl Connection {
     }
 
     async fn open_checked(address: &str, config: &ClientConfig) -> io::Result<Self> {
-        run_with_timeout(address, config.settings.connection_timeout * 4, async {
+        run_with_timeout(address, config.settings.connection_timeout.min(MAX_TIMEOUT) * 4, async {
             let (mut connection, cluster) = Self::open_unchecked(address, config).await?;
             config.settings.cluster.check_cluster(cluster).map_err(io::Error::other)?;
             let mut request = Vec::new();

@@ -10,6 +10,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout_at};
 
 use super::{ClientConfig, Connection};
+use crate::settings::MAX_TIMEOUT;
 
 /// How long the other servers may take after the first answer.
 const AGREEMENT_TIMEOUT: Duration = Duration::from_millis(250);
@@ -30,7 +31,7 @@ impl ClientConfig {
             });
         }
         let (majority_count, mut deadline) =
-            (attempts.len() / 2 + 1, Instant::now() + self.settings.connection_timeout * 4);
+            (attempts.len() / 2 + 1, Instant::now() + self.settings.connection_timeout.min(MAX_TIMEOUT) * 4);
         let mut votes: BTreeMap<ClusterId, Vec<String>> = BTreeMap::new();
         while let Ok(Some(answer)) = timeout_at(deadline, attempts.join_next()).await {
             let Some((address, cluster)) = answer? else { continue };

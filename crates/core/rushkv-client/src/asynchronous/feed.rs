@@ -17,6 +17,7 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 use super::connection::decode_reply;
 use super::{ClientConfig, Connection};
 use crate::feed::{FeedCore, FeedCursor, FeedError, FeedOptions};
+use crate::settings::MAX_TIMEOUT;
 
 const RECONNECT_DELAY: Duration = Duration::from_millis(100);
 /// A connection whose request gets no byte for this long is replaced.
@@ -50,7 +51,7 @@ impl ChangeFeed {
     pub async fn open(config: ClientConfig, options: FeedOptions) -> Result<Self, FeedError> {
         config.discover_cluster().await.map_err(|error| FeedError::Refused(error.to_string()))?;
         let (event_sender, event_receiver) = unbounded_channel();
-        let deadline = Instant::now() + config.settings.call_timeout;
+        let deadline = Instant::now() + config.settings.call_timeout.min(MAX_TIMEOUT);
         let mut feed = Self {
             core: FeedCore::new(config.settings.addresses.clone(), options),
             config: Arc::new(config),

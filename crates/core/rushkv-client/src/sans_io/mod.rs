@@ -268,7 +268,8 @@ pub struct ClientCore<Token> {
 
 impl<Token> ClientCore<Token> {
     /// Creates a client. `seed` determines the client id, so it must differ between all client instances.
-    pub fn new(settings: ClientSettings, seed: u64) -> Self {
+    pub fn new(mut settings: ClientSettings, seed: u64) -> Self {
+        settings.limit_timeouts();
         let mut random = Random::new(seed);
         let mut core = Self {
             client_id: random.draw_u64(),

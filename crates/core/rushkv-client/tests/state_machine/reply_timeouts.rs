@@ -171,3 +171,15 @@ fn items_of_an_abandoned_pop_become_a_dead_letter_until_the_upgrade_is_finalized
         assert_eq!(cluster.partitions[partition].log, [expected], "{version:?}");
     }
 }
+
+#[test]
+fn maximum_timeouts_do_not_overflow() {
+    let mut cluster = Cluster::start_configured(|settings| {
+        (settings.call_timeout, settings.connection_timeout) = (Duration::MAX, Duration::MAX);
+        (settings.expiry_margin, settings.max_queue_delay) = (Duration::MAX, Duration::MAX);
+        settings.reply_timeout = Some(Duration::MAX);
+    });
+    let calls = [true, false].map(|is_write| cluster.submit_call(2, is_write));
+    cluster.advance_time(1_000);
+    assert!(calls.iter().all(|&call| matches!(cluster.results[call], Some(Ok(_)))));
+}

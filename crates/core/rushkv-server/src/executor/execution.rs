@@ -224,7 +224,11 @@ impl Server {
             writer.write_array_header(submission.commands.len());
         }
         for &command in submission.commands {
-            execute_keyless_command(command, self.replicator.get_wall_time(self.now), &mut writer);
+            execute_keyless_command(
+                command,
+                self.replicator.get_wall_clock().get_timestamp(self.now),
+                &mut writer,
+            );
             check_limit("reply", writer.buffer.len(), MAX_REPLY_BYTES)?;
         }
         self.send_reply(host, submission.origin, Version::NONE, &reply);

@@ -218,10 +218,15 @@ impl<'a> NodeProcess<'a> {
         }
         self.log_writer.wait_until_written();
         write_profile();
-        // SAFETY: `_exit` has no preconditions. Unlike `exit`, it runs no static destructors of RocksDB, whose
-        // threads may still be running, and it does not wait for a stalled disk. Storage is crash-safe.
-        unsafe { libc::_exit(i32::from(result.is_err())) }
+        exit_process(result.is_err().into())
     }
+}
+
+/// Unlike `exit`, this runs no static destructors of RocksDB, whose threads may still be running, and it does not wait for a
+/// stalled disk. Storage is crash-safe.
+pub fn exit_process(exit_code: i32) -> ! {
+    // SAFETY: `_exit` has no preconditions.
+    unsafe { libc::_exit(exit_code) }
 }
 
 /// Writes the counters of the instrumented executable of `scripts/build_optimized`, which `_exit` would discard.
