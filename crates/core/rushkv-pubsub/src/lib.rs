@@ -9,9 +9,12 @@
 //! a matching topic, and the hub passes it to its subscribers.
 //!
 //! Nothing is sent twice, so delivery is at most once. Each message carries the epoch of its primary, and a hub delivers
-//! the epochs in order: it waits for a former primary that still answers, and drops what arrives later. See `journal/pub-sub.md`.
+//! the epochs in order: it waits for a former primary that still answers, and drops what arrives later.
+//!
+//! A server that cannot serve a link or a topic says so, and the hub disconnects the subscribers that would miss messages. See `journal/pub-sub.md`.
 
 mod hub;
+mod pattern;
 mod placement;
 mod protocol;
 mod query;
@@ -20,7 +23,7 @@ mod topic;
 
 pub use hub::{Hub, HubCommand, OutputSink, SubscriberId, SubscriberStatus};
 pub use placement::PlacementUpdate;
-pub use protocol::{Delivery, LinkRequest, LinkUpdate};
+pub use protocol::{Delivery, LinkRequest, LinkUpdate, encode_refusal};
 pub use query::{Answer, Query};
 pub use registry::Registry;
 pub use topic::{Topic, TopicKind};

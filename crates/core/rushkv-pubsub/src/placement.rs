@@ -111,6 +111,12 @@ impl Placement {
         Some(((partition, former_epoch), self.partitions[partition.to_index()].first()?.clone()))
     }
 
+    /// Yields the partitions whose primary is at `address`.
+    pub(crate) fn iter_led_partitions(&self, address: &ServerAddress) -> impl Iterator<Item = PartitionId> {
+        PartitionId::iter_all(self.get_partition_count())
+            .filter(move |partition| self.partitions[partition.to_index()].first() == Some(address))
+    }
+
     pub(crate) fn get_partition_count(&self) -> u32 {
         self.partitions.len() as u32
     }

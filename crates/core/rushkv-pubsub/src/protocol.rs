@@ -1,7 +1,7 @@
 //! The messages of a link, which is a RESP connection from a hub to a server. It needs feature version 1.
 //!
 //! The hub sends `RKV.LINK request`, and has at most one outstanding. The server sends each [`LinkUpdate`] as a bulk string, at any
-//! time. An error reply ends the link.
+//! time. An error reply ends the link, except for a [refusal](encode_refusal) of some topics, which precedes the acknowledgment.
 
 use std::collections::BTreeSet;
 
@@ -13,6 +13,20 @@ use rushkv_types::{Epoch, PartitionId};
 use serde::{Deserialize, Serialize};
 
 use crate::{Answer, PlacementUpdate, Query, Topic};
+
+/// The error for a subscription that a server has no memory for. On a link, the indexes of the refused topics follow.
+pub(crate) const REGISTRY_FULL_ERROR: &str = "OOM a server has reached its memory limit for subscriptions;";
+
+/// Returns the reply which states that the [`LinkRequest::counts`] at `indexes` are not registered. A hub of 0.4.0 ends its link.
+pub fn encode_refusal(indexes: &[usize]) -> String {
+    let list: String = indexes.iter().map(|index| format!(" {index}")).collect();
+    format!("-{REGISTRY_FULL_ERROR}{list}\r\n")
+}
+
+/// Returns the indexes in the message of an error reply, if [`encode_refusal`] has made it.
+pub(crate) fn parse_refusal(message: &str) -> Option<Vec<usize>> {
+    message.strip_prefix(REGISTRY_FULL_ERROR)?.split_whitespace().map(|index| index.parse().ok()).collect()
+}
 
 /// A request of a hub. An empty one is a heartbeat.
 #[derive(Debug, Default, Serialize, Deserialize)]

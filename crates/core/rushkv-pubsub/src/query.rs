@@ -3,16 +3,19 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use rushkv_commands::CommandError;
 use rushkv_commands::publications::check_channel_size;
-use rushkv_commands::{CommandError, match_glob};
 use rushkv_resp::ReplyWriter;
 use serde::{Deserialize, Serialize};
 
+use crate::pattern::{estimate_backtracking_steps, match_pattern};
 use crate::topic::TopicTable;
 use crate::{Topic, TopicKind};
 
 /// A listing visits the topics on the event loop, so it fails if one table has more.
 const MAX_LISTED_TOPIC_COUNT: usize = 50_000;
+/// The same for the backtracking of its pattern. This takes about 100 ms.
+const MAX_BACKTRACKING_STEPS: usize = 64 << 20;
 /// With names of the maximum size, a query of this many topics still fits into one argument.
 const MAX_COUNTED_TOPIC_COUNT: usize = 2_000;
 
@@ -61,9 +64,16 @@ impl Query {
             Self::ListChannels(kind, pattern) => (*kind, pattern.as_deref()),
             Self::CountPatterns => (TopicKind::Pattern, None),
         };
+        let is_too_slow = |pattern| {
+            let text_bytes = table.iter_topics(kind).map(|topic| topic.name.len()).sum();
+            estimate_backtracking_steps(pattern, text_bytes) > MAX_BACKTRACKING_STEPS
+        };
         match table.count_topics(kind) {
+            ..=MAX_LISTED_TOPIC_COUNT if pattern.is_some_and(is_too_slow) => Err(format!(
+                "ERR the pattern may need over {MAX_BACKTRACKING_STEPS} comparisons at a server; shorten it, or use only '*' in it"
+            )),
             ..=MAX_LISTED_TOPIC_COUNT => Ok((table.iter_topics(kind))
-                .filter(|topic| pattern.is_none_or(|pattern| match_glob(pattern, &topic.name)))
+                .filter(|topic| pattern.is_none_or(|pattern| match_pattern(pattern, &topic.name)))
                 .filter_map(|topic| count_topic(&topic))
                 .collect()),
             topic_count => Err(format!(

@@ -29,36 +29,52 @@ pub struct Registry {
     closed_links: Vec<(ConnectionId, BTreeSet<Topic>)>,
     /// The number of links that receive keyspace notifications.
     notified_link_count: usize,
+    /// The memory of the registrations of `links`.
+    memory_bytes: usize,
 }
 
 impl Registry {
-    /// Applies a request of the link `id`, and returns the memory of all its registrations.
+    /// Applies a request of the link `id`, and returns the indexes of the new topics that do not fit into `max_memory_bytes`.
     pub fn update_link(
         &mut self,
         id: ConnectionId,
         event_flags: EventFlags,
         counts: impl Iterator<Item = (Topic, u32)>,
-    ) -> usize {
+        max_memory_bytes: usize,
+    ) -> Vec<usize> {
         let link = self.links.entry(id).or_default();
         self.notified_link_count += usize::from(event_flags.is_enabled());
         self.notified_link_count -=
             usize::from(std::mem::replace(&mut link.event_flags, event_flags).is_enabled());
-        for (topic, count) in counts {
-            set_count(&mut self.table, id, &topic, count);
+        let (other_bytes, mut refused_indexes) = (self.memory_bytes - link.memory_bytes, Vec::new());
+        for (index, (topic, count)) in counts.enumerate() {
             let memory_bytes = topic.get_memory_bytes();
-            match count {
-                0 if link.topics.remove(&topic) => link.memory_bytes -= memory_bytes,
-                1.. if link.topics.insert(topic) => link.memory_bytes += memory_bytes,
+            match (count, link.topics.contains(&topic)) {
+                (0, true) => {
+                    link.topics.remove(&topic);
+                    link.memory_bytes -= memory_bytes;
+                }
+                (1.., false) if other_bytes + link.memory_bytes + memory_bytes > max_memory_bytes => {
+                    refused_indexes.push(index);
+                    continue;
+                }
+                (1.., false) => {
+                    link.topics.insert(topic.clone());
+                    link.memory_bytes += memory_bytes;
+                }
                 _ => {}
             }
+            set_count(&mut self.table, id, &topic, count);
         }
-        link.memory_bytes
+        self.memory_bytes = other_bytes + link.memory_bytes;
+        refused_indexes
     }
 
     /// Starts to remove the registrations of the link `id`, if there is one.
     pub fn close_link(&mut self, id: ConnectionId) {
         if let Some(link) = self.links.remove(&id) {
             self.notified_link_count -= usize::from(link.event_flags.is_enabled());
+            self.memory_bytes -= link.memory_bytes;
             self.closed_links.push((id, link.topics));
         }
     }

@@ -3,12 +3,13 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use rushkv_commands::match_glob;
 use rushkv_commands::publications::{
-    ChannelKind, find_routing_key, is_channel_permitted, is_channel_prefix_permitted,
+    ChannelKind, MAX_CHANNEL_BYTES, find_routing_key, is_channel_permitted, is_channel_prefix_permitted,
 };
 use rushkv_types::{Slot, compute_slot};
 use serde::{Deserialize, Serialize};
+
+use crate::pattern::{estimate_backtracking_steps, match_pattern};
 
 /// The memory of the entries of one subscription, without its name.
 const SUBSCRIPTION_OVERHEAD_BYTES: usize = 256;
@@ -61,8 +62,10 @@ impl Topic {
         }
     }
 
+    /// Returns the charge of a subscription. It includes the backtracking of a pattern, so a memory limit also bounds the work of a message.
     pub(crate) fn get_memory_bytes(&self) -> usize {
-        SUBSCRIPTION_OVERHEAD_BYTES + self.name.len()
+        let text_bytes = if self.kind == TopicKind::Pattern { MAX_CHANNEL_BYTES } else { 0 };
+        SUBSCRIPTION_OVERHEAD_BYTES + self.name.len() + estimate_backtracking_steps(&self.name, text_bytes)
     }
 }
 
@@ -129,7 +132,7 @@ impl<Value: Default> TopicTable<Value> {
         }
         for (&length, _) in self.pattern_counts.range(..=channel.len()) {
             for (pattern, value) in self.patterns.get(&channel[..length]).into_iter().flatten() {
-                if match_glob(&pattern[length..], &channel[length..]) {
+                if match_pattern(&pattern[length..], &channel[length..]) {
                     visit(Some(pattern), value);
                 }
             }
@@ -149,6 +152,7 @@ impl<Value: Default> TopicTable<Value> {
 
 #[cfg(test)]
 mod tests {
+    use rushkv_commands::match_glob;
     use rushkv_types::Random;
 
     use super::*;

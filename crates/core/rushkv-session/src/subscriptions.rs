@@ -6,7 +6,7 @@ use rushkv_commands::publications::check_channel_size;
 use rushkv_commands::{Command, CommandError};
 use rushkv_pubsub::{Hub, HubCommand, OutputSink, Query, SubscriberId, SubscriberStatus, Topic, TopicKind};
 use rushkv_resp::{Protocol, ReplyWriter};
-use rushkv_types::Instant;
+use rushkv_types::{Duration, Instant};
 
 use crate::{Action, CommandResult, Session, create_subcommand_error, get_subcommand};
 
@@ -136,9 +136,15 @@ impl<WatchState: Default> Session<WatchState> {
     }
 
     /// Passes `command` to `hub`, which must be that of any earlier command while [`Self::subscriber`] is present.
-    pub fn push_hub_command(&mut self, hub: &mut Hub, command: HubCommand, now: Instant) {
+    pub fn push_hub_command(
+        &mut self,
+        hub: &mut Hub,
+        command: HubCommand,
+        now: Instant,
+        reply_timeout: Option<Duration>,
+    ) {
         let id = self.subscriber.map_or_else(|| hub.add_subscriber(self.id), |subscriber| subscriber.id);
-        hub.push_command(now, id, command, self.protocol);
+        hub.push_command(now, id, command, self.protocol, reply_timeout);
         self.subscriber = Some(Subscriber { id, status: hub.get_status(id), has_held_messages: false });
     }
 

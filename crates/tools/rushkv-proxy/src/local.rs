@@ -2,6 +2,7 @@
 //! slot map never changes, so a cluster library sees no redirect.
 
 use rushkv_commands::Command;
+use rushkv_pubsub::HubCommand;
 use rushkv_resp::ReplyWriter;
 use rushkv_server::execute_single_shard_command;
 use rushkv_session::{Action, Endpoint, Information, Login, ReplyMode, USER_CHANGE_ERROR, list_fields};
@@ -61,6 +62,19 @@ impl Session {
         }
     }
 
+    fn push_hub_command(&mut self, command: HubCommand) {
+        // The hub's output is always sent, but the command ends a skip.
+        self.requests.reply_mode.admit_reply();
+        let (id, client) = (self.state.id, self.client.as_ref().expect("the connection is authenticated"));
+        let attach =
+            || self.backends.hubs.attach_connection(id, client.get_config(), self.backends.get_user_name(id));
+        self.attachment.get_or_insert_with(attach).push_command(
+            &mut self.state,
+            command,
+            client.reply_timeout,
+        );
+    }
+
     /// Performs an `action` that needs no call, or else returns it.
     pub(super) fn perform_local_action<'a>(
         &mut self,
@@ -70,20 +84,7 @@ impl Session {
         let writer = &mut ReplyWriter::new(&mut self.reply, self.state.protocol);
         match action {
             Action::None | Action::PermitBackupReads => {}
-            Action::PubSub(command) => {
-                // The hub's output is always sent, but the command ends a skip.
-                self.requests.reply_mode.admit_reply();
-                let (id, client) =
-                    (self.state.id, self.client.as_ref().expect("the connection is authenticated"));
-                let attach = || {
-                    self.backends.hubs.attach_connection(
-                        id,
-                        client.get_config(),
-                        self.backends.get_user_name(id),
-                    )
-                };
-                self.attachment.get_or_insert_with(attach).push_command(&mut self.state, command);
-            }
+            Action::PubSub(command) => self.push_hub_command(command),
             Action::SetEventFlags(event_flags) => {
                 set_event_flags(Some(self.backends.get_user_name(self.state.id)), event_flags);
                 writer.write_ok();

@@ -141,8 +141,13 @@ impl Drop for Attachment {
 }
 
 impl Attachment {
-    pub fn push_command(&self, session: &mut Session<()>, command: HubCommand) {
-        session.push_hub_command(&mut self.shared.hub.borrow_mut(), command, read_clock());
+    pub fn push_command(
+        &self,
+        session: &mut Session<()>,
+        command: HubCommand,
+        reply_timeout: Option<Duration>,
+    ) {
+        session.push_hub_command(&mut self.shared.hub.borrow_mut(), command, read_clock(), reply_timeout);
         self.shared.turn_request.notify_one();
     }
 
@@ -244,7 +249,10 @@ impl SharedHub {
             raise_flag(id, |signal| &signal.has_output);
         }
         while let Some(id) = hub.pop_evicted() {
-            tracing::warn!(id, "closing a subscriber that reads too slowly or has lost a permission");
+            tracing::warn!(
+                id,
+                "closing a subscriber that reads too slowly, has lost a permission or may miss a message"
+            );
             raise_flag(id, |signal| &signal.is_evicted);
         }
         deadline.max(now)

@@ -6,10 +6,11 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
+use rushkv_client::MIN_REPLY_TIMEOUT;
 use rushkv_commands::publications::CHANNEL_PERMISSION_ERROR;
 use rushkv_resp::{Protocol, ReplyWriter};
 use rushkv_types::driver::ConnectionId;
-use rushkv_types::{Duration, Instant, PartitionId, get_partition};
+use rushkv_types::{Duration, Instant, PartitionId, Slot, compute_slot};
 
 use super::outboxes::Item;
 use super::{Hub, SubscriberId, SubscriberStatus};
@@ -27,6 +28,11 @@ const MAX_HELD_COUNT: usize = 1024;
 const CHANGES_PER_CALL: usize = 1024;
 /// The codes of the refusals of a link that no retry can fix.
 const PERMANENT_CODES: [&str; 4] = ["ERR ", "NOAUTH ", "NOPERM ", "WRONGPASS "];
+
+/// Returns whether `reason` is an error reply with which a server has refused a link.
+pub(super) fn is_link_refusal(reason: &str) -> bool {
+    PERMANENT_CODES.iter().any(|code| reason.starts_with(code))
+}
 
 /// A command that a hub executes.
 pub enum HubCommand {
@@ -84,7 +90,8 @@ pub(super) struct Subscriber {
     commands: VecDeque<QueuedCommand>,
     held_replies: VecDeque<HeldReply>,
     query: Option<PendingQuery>,
-    memory_bytes: usize,
+    queued_bytes: usize,
+    subscription_bytes: usize,
     /// Whether its subscriptions are being ended, after which its id is free.
     is_removed: bool,
 }
@@ -141,11 +148,20 @@ impl Hub {
         self.command_deadline = Instant::ZERO;
     }
 
-    /// Queues `command`. Its replies are part of the output of `id`.
-    pub fn push_command(&mut self, now: Instant, id: SubscriberId, command: HubCommand, protocol: Protocol) {
+    /// Queues `command`. Its replies are part of the output of `id`. `reply_timeout` is present if its pipeline has a write.
+    pub fn push_command(
+        &mut self,
+        now: Instant,
+        id: SubscriberId,
+        command: HubCommand,
+        protocol: Protocol,
+        reply_timeout: Option<Duration>,
+    ) {
         let (subscriber, memory_bytes) = (&mut self.subscribers[id.0], command.compute_memory_bytes());
-        subscriber.memory_bytes += memory_bytes;
-        let deadline = now + COMMAND_TIMEOUT;
+        subscriber.queued_bytes += memory_bytes;
+        let deadline = now
+            + reply_timeout
+                .map_or(COMMAND_TIMEOUT, |timeout| timeout.clamp(MIN_REPLY_TIMEOUT, COMMAND_TIMEOUT));
         subscriber.commands.push_back(QueuedCommand {
             command,
             protocol,
@@ -164,7 +180,8 @@ impl Hub {
             topic_counts: subscriber.names.each_ref().map(BTreeSet::len),
             has_pending_reply: !subscriber.commands.is_empty() || self.outboxes.has_unsent_reply(id),
             queued_count: subscriber.commands.len(),
-            memory_bytes: subscriber.memory_bytes,
+            memory_bytes: subscriber.queued_bytes + subscriber.subscription_bytes,
+            subscription_bytes: subscriber.subscription_bytes,
         }
     }
 
@@ -174,12 +191,52 @@ impl Hub {
         self.key_prefixes = Some(key_prefixes);
     }
 
-    /// Evicts the subscribers of the topics whose messages any of `partitions` may release.
+    /// Evicts the subscribers of the topics whose messages any of `partitions` may release. A library would not repeat a refused command.
     pub(super) fn evict_partition_subscribers(&mut self, partitions: &BTreeSet<PartitionId>) {
-        let partition_count = self.links.placement.get_partition_count().max(1);
-        self.evict_subscribers(|topic| {
-            topic.compute_slot().is_none_or(|slot| partitions.contains(&get_partition(slot, partition_count)))
-        });
+        let topics = self.links.list_partition_topics(&Vec::from_iter(partitions.iter().copied()));
+        self.list_subscribers(&topics).into_iter().for_each(|id| self.outboxes.evict_subscriber(id));
+    }
+
+    fn list_subscribers(&self, topics: &[Topic]) -> BTreeSet<SubscriberId> {
+        topics.iter().filter_map(|topic| self.table.get_value(topic)).flatten().copied().collect()
+    }
+
+    /// Applies [`Self::refuse_topics`] to the topics whose messages any of `partitions` may release.
+    pub(super) fn refuse_partitions(&mut self, partitions: &[PartitionId], error: &str) {
+        self.refuse_topics(&self.links.list_partition_topics(partitions), error);
+    }
+
+    /// Evicts the subscribers of `topics`, which may miss messages. Those that await a confirmation get `error` first.
+    pub(super) fn refuse_topics(&mut self, topics: &[Topic], error: &str) {
+        self.list_subscribers(topics).into_iter().for_each(|id| self.outboxes.refuse_subscriber(id, error));
+    }
+
+    /// Returns whether `id` has a sharded channel in a slot that `is_selected` accepts.
+    pub fn has_shard_channel(&self, id: SubscriberId, is_selected: impl Fn(Slot) -> bool) -> bool {
+        self.subscribers[id.0].names[TopicKind::ShardChannel as usize]
+            .iter()
+            .any(|name| is_selected(compute_slot(name)))
+    }
+
+    /// Checks that the user of the hub may subscribe to all `names`, and that they fit into its memory.
+    fn check_subscriptions(
+        &self,
+        kind: TopicKind,
+        names: &VecDeque<Arc<[u8]>>,
+        key_prefixes: &[String],
+    ) -> Result<(), String> {
+        if !names.iter().all(|name| kind.is_permitted(key_prefixes, name)) {
+            return Err(CHANNEL_PERMISSION_ERROR.to_owned());
+        }
+        let new_bytes: usize =
+            names.iter().map(|name| Topic { kind, name: name.clone() }.get_memory_bytes()).sum();
+        match self.subscription_bytes + new_bytes {
+            total_bytes if total_bytes > self.max_subscription_bytes => Err(format!(
+                "OOM the subscriptions would take {total_bytes} bytes, which exceeds the limit of {} bytes",
+                self.max_subscription_bytes
+            )),
+            _ => Ok(()),
+        }
     }
 
     fn evict_subscribers(&mut self, is_selected: impl Fn(&Topic) -> bool) {
@@ -244,15 +301,13 @@ impl Hub {
             Ok(Some(is_finished)) => (true, is_finished),
             Ok(None) => (false, false),
             Err(error) => {
-                let mut reply = Vec::new();
-                ReplyWriter::new(&mut reply, queued.protocol).write_error(error);
-                self.outboxes.push_reply(id, Item::from_reply(reply), false);
+                self.outboxes.push_reply(id, Item::from_error(&error), false);
                 (true, true)
             }
         };
         if is_finished {
             self.end_query(id);
-            self.subscribers[id.0].memory_bytes -= queued.memory_bytes;
+            self.subscribers[id.0].queued_bytes -= queued.memory_bytes;
         } else {
             self.subscribers[id.0].commands.push_front(queued);
         }
@@ -270,7 +325,7 @@ impl Hub {
         let subscriber = &self.subscribers[id.0];
         let (kind, name, is_added, is_last) = match (&mut queued.command, &self.key_prefixes) {
             (HubCommand::Subscribe(..) | HubCommand::Query(_), None) => {
-                return match PERMANENT_CODES.iter().any(|code| self.last_failure.starts_with(code)) {
+                return match is_link_refusal(&self.last_failure) {
                     true => Err(self.last_failure.clone()),
                     false if is_late => {
                         Err(format!("TIMEDOUT cannot reach the cluster: {}", self.last_failure))
@@ -285,10 +340,8 @@ impl Hub {
                 };
             }
             (HubCommand::Subscribe(kind, names), Some(key_prefixes)) => {
-                if !std::mem::replace(&mut queued.is_authorized, true)
-                    && !names.iter().all(|name| kind.is_permitted(key_prefixes, name))
-                {
-                    return Err(CHANNEL_PERMISSION_ERROR.to_owned());
+                if !std::mem::replace(&mut queued.is_authorized, true) {
+                    self.check_subscriptions(*kind, names, key_prefixes)?;
                 }
                 (*kind, names.pop_front(), true, names.is_empty())
             }
@@ -313,16 +366,16 @@ impl Hub {
 
     /// Adds or removes a subscription, and returns whether that was a change.
     fn set_subscription(&mut self, id: SubscriberId, topic: &Topic, is_added: bool) -> bool {
-        let Subscriber { names, memory_bytes, .. } = &mut self.subscribers[id.0];
-        match is_added {
+        let Subscriber { names, subscription_bytes, .. } = &mut self.subscribers[id.0];
+        let added_bytes = match is_added {
             true if names[topic.kind as usize].insert(topic.name.clone()) => {
-                *memory_bytes += topic.get_memory_bytes()
+                topic.get_memory_bytes() as isize
             }
-            false if names[topic.kind as usize].remove(&topic.name) => {
-                *memory_bytes -= topic.get_memory_bytes()
-            }
+            false if names[topic.kind as usize].remove(&topic.name) => -(topic.get_memory_bytes() as isize),
             _ => return false,
-        }
+        };
+        *subscription_bytes = subscription_bytes.strict_add_signed(added_bytes);
+        self.subscription_bytes = self.subscription_bytes.strict_add_signed(added_bytes);
         self.table.update_value(topic, |ids| {
             _ = if is_added { ids.insert(id) } else { ids.remove(&id) };
             self.links.set_count(topic, ids.len());

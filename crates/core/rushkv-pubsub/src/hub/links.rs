@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use rushkv_client::Transport;
 use rushkv_commands::notifications::EventFlags;
 use rushkv_types::driver::ConnectionId;
-use rushkv_types::{Duration, Epoch, Instant, get_slot_range};
+use rushkv_types::{Duration, Epoch, Instant, PartitionId, get_slot_range};
 
 use crate::placement::{Placement, ServerAddress};
 use crate::topic::Scope;
@@ -49,6 +49,8 @@ struct Link {
     changed_scopes: BTreeSet<Scope>,
     queries: Vec<(u64, Query)>,
     sent_flags: EventFlags,
+    /// The topics of the outstanding request.
+    sent_topics: Vec<Topic>,
     /// While a request is outstanding, the value that its acknowledgment gives to `acknowledged_sequence`.
     outstanding_sequence: Option<u64>,
     /// The server has all changes up to this value of [`Links::sequence`].
@@ -166,8 +168,24 @@ impl Links {
     pub(super) fn record_acknowledgment(&mut self, address: &ServerAddress) -> bool {
         let link = self.links.get_mut(address).expect("a connection has a link");
         link.acknowledged_sequence = link.outstanding_sequence.take().unwrap_or(0);
+        link.sent_topics = Vec::new();
         self.deadline = Instant::ZERO;
         !std::mem::replace(&mut link.is_established, true)
+    }
+
+    /// Returns the topics at `indexes` of the outstanding request to `address`.
+    pub(super) fn list_sent_topics(&self, address: &ServerAddress, indexes: &[usize]) -> Vec<Topic> {
+        indexes.iter().filter_map(|&index| self.links[address].sent_topics.get(index)).cloned().collect()
+    }
+
+    /// Returns the topics whose messages any of `partitions` may release.
+    pub(super) fn list_partition_topics(&self, partitions: &[PartitionId]) -> Vec<Topic> {
+        let partition_count = self.placement.get_partition_count();
+        let known_partitions = partitions.iter().filter(|partition| partition.0 < partition_count);
+        let slot_ranges = known_partitions.map(|&partition| get_slot_range(partition, partition_count));
+        let scopes = slot_ranges.flat_map(|slots| self.counts.range(Some(slots.start)..Some(slots.end)));
+        let scopes = scopes.chain(self.counts.get_key_value(&None).filter(|_| !partitions.is_empty()));
+        scopes.flat_map(|(_, counts)| counts.keys()).cloned().collect()
     }
 
     pub(super) fn record_writable(&mut self, connection: ConnectionId) {
@@ -289,6 +307,7 @@ impl Links {
                 queries: link.queries.drain(..link.queries.len().min(LinkRequest::MAX_QUERY_COUNT)).collect(),
             };
             request.append_command(&mut link.output);
+            link.sent_topics = request.counts.into_iter().map(|(topic, _)| topic).collect();
             link.outstanding_sequence =
                 Some(if link.has_changes() { link.acknowledged_sequence } else { self.sequence });
             (link.sent_flags, link.active_at, link.heartbeat_at) =

@@ -16,12 +16,13 @@ use rushkv_types::driver::ConnectionId;
 use rushkv_types::frame::take_value;
 
 pub use self::commands::HubCommand;
-use self::commands::Subscriber;
+use self::commands::{Subscriber, is_link_refusal};
 use self::handovers::Handovers;
 use self::links::{Input, Links};
 pub use self::outboxes::OutputSink;
 use self::outboxes::{Item, Outboxes};
 use crate::placement::ServerAddress;
+use crate::protocol::{REGISTRY_FULL_ERROR, parse_refusal};
 use crate::topic::TopicTable;
 use crate::{Answer, Delivery, LinkUpdate, PlacementUpdate, Query};
 
@@ -48,6 +49,8 @@ pub struct SubscriberStatus {
     pub queued_count: usize,
     /// The memory of the subscriptions and of the queued commands.
     pub memory_bytes: usize,
+    /// The part of the subscriptions, which the hub limits.
+    pub subscription_bytes: usize,
 }
 
 /// The state machine of the subscribers that share their links. See the [crate documentation](crate).
@@ -62,6 +65,9 @@ pub struct Hub {
     /// Indexed by [`SubscriberId`].
     subscribers: Vec<Subscriber>,
     free_ids: Vec<SubscriberId>,
+    /// The memory of all subscriptions, and the limit beyond which further ones are refused.
+    subscription_bytes: usize,
+    max_subscription_bytes: usize,
     /// The subscribers with unfinished commands.
     busy_ids: BTreeSet<SubscriberId>,
     /// The time at which one of those may be able to continue.
@@ -78,7 +84,8 @@ pub struct Hub {
 }
 
 impl Hub {
-    /// Creates a hub that learns the cluster from any of `seed_addresses`. Its unsent messages take at most `max_memory_bytes`.
+    /// Creates a hub that learns the cluster from any of `seed_addresses`. Its unsent messages take at most `max_memory_bytes`,
+    /// and its subscriptions half as much.
     pub fn new(seed_addresses: impl IntoIterator<Item = impl AsRef<str>>, max_memory_bytes: usize) -> Self {
         Self {
             table: TopicTable::default(),
@@ -87,6 +94,8 @@ impl Hub {
             outboxes: Outboxes::new(max_memory_bytes),
             subscribers: Vec::new(),
             free_ids: Vec::new(),
+            subscription_bytes: 0,
+            max_subscription_bytes: max_memory_bytes / 2,
             busy_ids: BTreeSet::new(),
             command_deadline: Instant::NEVER,
             query_owners: BTreeMap::new(),
@@ -119,7 +128,7 @@ impl Hub {
         self.outboxes.ready.pop_front()
     }
 
-    /// Returns a connection that must be closed, because it reads too slowly, has lost a permission or listens to a standby.
+    /// Returns a connection that must be closed, because it reads too slowly, has lost a permission or may miss a message.
     pub fn pop_evicted(&mut self) -> Option<ConnectionId> {
         self.outboxes.evicted.pop()
     }
@@ -155,8 +164,15 @@ impl Hub {
         input.is_none_or(|input| !input.has_backlog || input.bytes.len() - input.offset < MAX_INPUT_BYTES)
     }
 
-    /// Records the end of the link `connection`. If `reason` is an error reply that no retry can fix, the first commands fail with it.
+    /// Records the end of the link `connection`. If `reason` is an error reply that no retry can fix, the first commands fail with it,
+    /// and so do the subscriptions that need that server.
     pub fn handle_closed(&mut self, now: Instant, connection: ConnectionId, reason: &str) {
+        if let Some((address, _)) =
+            self.links.connections.get(&connection).filter(|_| is_link_refusal(reason))
+        {
+            let partitions: Vec<_> = self.links.placement.iter_led_partitions(address).collect();
+            self.refuse_partitions(&partitions, reason);
+        }
         self.links.remove_connection(connection, now);
         reason.clone_into(&mut self.last_failure);
         self.command_deadline = Instant::ZERO;
@@ -222,10 +238,13 @@ impl Hub {
             let parsed = parse_reply(&input.bytes[input.offset..]).map_err(|error| error.to_string())?;
             let (body, length) = match parsed {
                 Some((Reply::Bulk(body), length)) => (body, length),
-                Some((reply, _)) => {
-                    return Err(
-                        String::from_utf8_lossy(reply.as_error().unwrap_or(b"malformed update")).into_owned()
-                    );
+                Some((reply, length)) => {
+                    let message = String::from_utf8_lossy(reply.as_error().unwrap_or(b"malformed update"));
+                    let indexes = parse_refusal(&message).ok_or(message)?;
+                    let topics = self.links.list_sent_topics(address, &indexes);
+                    self.refuse_topics(&topics, &format!("{REGISTRY_FULL_ERROR} raise its --memory"));
+                    input.offset += length;
+                    continue;
                 }
                 None => {
                     input.has_backlog = false;

@@ -37,6 +37,12 @@ impl Item {
         Self { head, tail: None }
     }
 
+    pub(super) fn from_error(message: &str) -> Self {
+        let mut reply = Vec::new();
+        ReplyWriter::new(&mut reply, Protocol::Resp2).write_error(message);
+        Self::from_reply(reply)
+    }
+
     /// Returns a push of `element_count` elements, which `write_elements` writes.
     pub(super) fn from_elements(
         element_count: u8,
@@ -107,6 +113,8 @@ struct Outbox {
     replies_end: u64,
     /// Whether the endpoint has been told to take the output, and has not taken all.
     is_announced: bool,
+    /// Whether the last item is a refusal, after which the subscriber is evicted.
+    is_refused: bool,
 }
 
 impl Outbox {
@@ -155,13 +163,31 @@ impl Outboxes {
         self.close_outbox(id);
     }
 
+    /// Evicts `id`. If it awaits a confirmation, it first gets `error` instead, and nothing that follows that.
+    pub(super) fn refuse_subscriber(&mut self, id: SubscriberId, error: &str) {
+        let outbox = &mut self.outboxes[id.0];
+        match std::mem::take(&mut outbox.held_positions).front() {
+            None if outbox.is_refused => {}
+            None => self.evict_subscriber(id),
+            Some(position) => {
+                for item in outbox.items.split_off((position - outbox.taken_count) as usize) {
+                    outbox.byte_count -= item.get_byte_count();
+                    self.memory_bytes -= compute_freed_bytes(&item);
+                }
+                self.push_reply(id, Item::from_error(error), false);
+                let outbox = &mut self.outboxes[id.0];
+                outbox.is_refused = outbox.connection.is_some();
+            }
+        }
+    }
+
     /// Appends `item` for each of `receivers`, and evicts those that exceed a bound.
     pub(super) fn push_item(&mut self, item: Item, receivers: impl IntoIterator<Item = SubscriberId>) {
         let (byte_count, item) = (item.get_byte_count(), Arc::new(item));
         self.memory_bytes += byte_count + ITEM_OVERHEAD_BYTES + REFERENCE_BYTES;
         for id in receivers {
             let outbox = &mut self.outboxes[id.0];
-            let Some(connection) = outbox.connection else { continue };
+            let Some(connection) = outbox.connection.filter(|_| !outbox.is_refused) else { continue };
             outbox.items.push_back(item.clone());
             outbox.byte_count += byte_count;
             self.memory_bytes += REFERENCE_BYTES;
@@ -192,7 +218,7 @@ impl Outboxes {
     /// Appends the reply to a command. If `is_held`, it waits for [`Self::release_reply`].
     pub(super) fn push_reply(&mut self, id: SubscriberId, reply: Item, is_held: bool) {
         let outbox = &mut self.outboxes[id.0];
-        if outbox.connection.is_some() {
+        if outbox.connection.is_some() && !outbox.is_refused {
             let position = outbox.taken_count + outbox.items.len() as u64;
             outbox.replies_end = position + 1;
             outbox.held_positions.extend(is_held.then_some(position));
@@ -232,8 +258,12 @@ impl Outboxes {
         if outbox.items.is_empty() {
             outbox.items.shrink_to(RETAINED_ITEM_COUNT);
         }
-        outbox.is_announced = outbox.has_sendable_item();
-        outbox.is_announced
+        let has_more = outbox.has_sendable_item();
+        outbox.is_announced = has_more;
+        if outbox.is_refused && !has_more {
+            self.evict_subscriber(id);
+        }
+        has_more
     }
 }
 

@@ -92,6 +92,8 @@ pub(crate) struct Primary {
     pub successor: Option<Successor>,
     /// Each open transaction of a client holds a clone.
     pub transaction_token: TransactionToken,
+    /// The same for the published messages that have not been released.
+    pub publication_token: TransactionToken,
     pub has_digest_mismatch: bool,
     /// The partition's `read_count` at the previous report.
     pub reported_read_count: u64,

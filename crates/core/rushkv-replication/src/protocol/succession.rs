@@ -28,6 +28,9 @@ const HANDOVER_PREPARATION_TIMEOUT: Duration = Duration::from_millis(500);
 const TRANSACTION_DRAIN_TIMEOUT: Duration = Duration::from_millis(100);
 /// How long it keeps new transactions waiting, which includes the manager's decision.
 const TRANSACTION_PAUSE_TIMEOUT: Duration = Duration::from_millis(250);
+/// The same two for published messages. Those of a request that the successor commits are lost, so the waits cover slow disks.
+const PUBLICATION_DRAIN_TIMEOUT: Duration = Duration::from_secs(1);
+const PUBLICATION_PAUSE_TIMEOUT: Duration = Duration::from_secs(4);
 
 impl Primary {
     /// Returns whether `change` should be proposed now. Only a planned change of primary has to wait.
@@ -56,20 +59,29 @@ impl Primary {
             && self.drain_transactions(context)
     }
 
-    /// Returns whether no transaction is open, or the change has waited long enough for them.
+    /// Returns whether no transaction is open and no message is unreleased, or the change has waited long enough for them.
     fn drain_transactions(&mut self, context: &Context) -> bool {
         let Some(successor) = &mut self.successor else { return true };
         let now = context.get_run_time();
-        now - *successor.draining_since.get_or_insert(now) >= TRANSACTION_DRAIN_TIMEOUT
-            || !self.transaction_token.has_clones()
+        let duration = now - *successor.draining_since.get_or_insert(now);
+        (duration >= TRANSACTION_DRAIN_TIMEOUT || !self.transaction_token.has_clones())
+            && (duration >= PUBLICATION_DRAIN_TIMEOUT || !self.publication_token.has_clones())
     }
 
     /// Returns the token of a new transaction, or `None` while that must wait for a planned change.
     pub fn begin_transaction(&self, context: &Context) -> Option<TransactionToken> {
+        (!self.is_draining_within(context, TRANSACTION_PAUSE_TIMEOUT)).then(|| self.transaction_token.clone())
+    }
+
+    /// The same for the messages of a request.
+    pub fn begin_publication(&self, context: &Context) -> Option<TransactionToken> {
+        (!self.is_draining_within(context, PUBLICATION_PAUSE_TIMEOUT)).then(|| self.publication_token.clone())
+    }
+
+    /// Returns whether a planned change has begun to drain the partition less than `timeout` ago.
+    fn is_draining_within(&self, context: &Context, timeout: Duration) -> bool {
         let draining_since = self.successor.and_then(|successor| successor.draining_since);
-        let is_paused =
-            draining_since.is_some_and(|time| context.get_run_time() - time < TRANSACTION_PAUSE_TIMEOUT);
-        (!is_paused).then(|| self.transaction_token.clone())
+        draining_since.is_some_and(|time| context.get_run_time() - time < timeout)
     }
 
     /// Holds new writes while the manager decides about a successor, which would discard those that it has not received.

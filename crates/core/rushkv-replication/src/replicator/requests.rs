@@ -358,6 +358,11 @@ impl Replicator {
         self.replicas.get(partition).and_then(Replica::as_primary)?.begin_transaction(&self.context)
     }
 
+    /// Like [`Self::begin_transaction`], for a request whose published messages only this server can release.
+    pub fn begin_publication(&self, partition: PartitionId) -> Option<crate::TransactionToken> {
+        self.replicas.get(partition).and_then(Replica::as_primary)?.begin_publication(&self.context)
+    }
+
     /// Answers [`Notification::SuccessorChosen`]. The successor gets `hint` in [`Notification::PromotionExpected`].
     pub fn send_succession_hint(&mut self, partition: PartitionId, hint: &[u8]) {
         if let Some((Primary { successor: Some(successor), .. }, state)) =

@@ -220,10 +220,11 @@ impl Connection {
         !self.is_waiting_for_server() && now - self.progress.advanced_at >= timeout
     }
 
-    /// Returns whether the connection can grow without an admission, and a close would discard no reply of a write.
+    /// Returns whether the connection can grow without an admission, and a close would discard no reply of a write and no message.
     fn has_unadmitted_memory(&self) -> bool {
         (self.is_write_blocked || self.task.is_some() || self.barrier == Barrier::BlockingCommand)
             && !self.has_undelivered_write()
+            && self.link_bytes.is_none()
     }
 }
 

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use rushkv_commands::notifications::EventFlags;
 use rushkv_pubsub::{
     Answer, Delivery, LinkRequest, LinkUpdate, MAX_BACKLOG_BYTES, PlacementUpdate, Query,
-    SHARED_PAYLOAD_BYTES, Topic,
+    SHARED_PAYLOAD_BYTES, Topic, encode_refusal,
 };
 use rushkv_store::Mode;
 use rushkv_types::change_log::MapChange;
@@ -35,11 +35,19 @@ pub(crate) fn run_link(server: &mut Server, call: &mut Invocation<'_>) -> Comman
     let key_prefixes = server.get_key_prefixes(call.caller.identity).to_vec();
     let is_permitted = |topic: &Topic| topic.kind.is_permitted(&key_prefixes, &topic.name);
     let mut registry = server.pubsub.registry.lock_registry();
-    let link_bytes =
-        registry.update_link(id, event_flags, counts.into_iter().filter(|(topic, _)| is_permitted(topic)));
+    let counts = counts.into_iter().map(|(topic, count)| {
+        let permitted_count = if is_permitted(&topic) { count } else { 0 };
+        (topic, permitted_count)
+    });
+    let refused_indexes =
+        registry.update_link(id, event_flags, counts, server.settings.client_buffer_bytes / 2);
     server.pubsub.receives_events = registry.has_notified_link();
     drop(registry);
-    server.get_caller(call).link_bytes = Some(link_bytes);
+    server.get_caller(call).link_bytes = Some(0);
+    if !refused_indexes.is_empty() {
+        call.host.count_event("server_subscription_refused");
+        call.writer.write_raw(encode_refusal(&refused_indexes).as_bytes());
+    }
     // A proxy finds the active cluster first, so that its subscribers can subscribe again at once.
     if is_tunnel(id) {
         let is_inactive =
@@ -72,6 +80,9 @@ impl PubSub {
     /// Records a `change` of a map with `partition_count` partitions.
     #[inline]
     pub(crate) fn record_map_change(&mut self, change: &MapChange, partition_count: u32) {
+        if let Some(local_hub) = &mut self.local_hub {
+            local_hub.has_map_change |= !change.partitions.is_empty();
+        }
         if self.link_revisions.is_empty() {
             return;
         }
@@ -134,13 +145,21 @@ impl Server {
         }
         let update = Arc::new(LinkUpdate::Message(delivery).encode_reply());
         self.turn.reply_bytes += update.len() * ids.len();
+        let is_memory_exceeded = self.clients.memory.total.is_exceeded();
         for &id in &ids {
             let Some(connection) = self.clients.modify_connection(id) else { continue };
-            if connection.output.get_sendable_bytes() + update.len() > MAX_BACKLOG_BYTES {
+            if connection.output.get_sendable_bytes() + update.len() > MAX_BACKLOG_BYTES
+                || is_memory_exceeded && connection.is_write_blocked
+            {
                 let link = &connection.description.address;
-                tracing::warn!(link, "a pub/sub link is too slow; closing it, which drops its messages");
+                tracing::warn!(
+                    link,
+                    "a pub/sub link is too slow; ending it, which disconnects its subscribers"
+                );
                 host.count_event("server_pubsub_link_overflow");
-                self.clients.close_connection(host, id);
+                // The hub closes the link after this error. A close without it would look like a failure, which subscribers outlast.
+                connection.output.push_reply(b"-ERR the pub/sub link has exceeded its backlog\r\n");
+                self.pubsub.close_link(id);
             } else if update.len() < SHARED_PAYLOAD_BYTES {
                 connection.output.get_unordered_buffer().extend_from_slice(&update);
             } else {

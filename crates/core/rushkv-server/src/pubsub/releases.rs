@@ -85,7 +85,7 @@ impl Server {
         let publications = self.store.take_publications();
         let memory_bytes = publications.iter().map(Publication::get_memory_bytes).sum();
         let (epoch, _token) =
-            (self.get_primary_epoch(partition), self.replicator.begin_transaction(partition));
+            (self.get_primary_epoch(partition), self.replicator.begin_publication(partition));
         PendingPublications { epoch, publications, memory_bytes, _token }
     }
 
@@ -97,7 +97,7 @@ impl Server {
             command.get_script_command().is_some() || command.iter_channels().next().is_some()
         };
         !self.pubsub.link_revisions.is_empty()
-            && self.replicator.begin_transaction(header.partition).is_none()
+            && self.replicator.begin_publication(header.partition).is_none()
             && header.origin.watch_role == WatchRole::None
             && !header.has_long_work()
             && (self.pubsub.receives_events || commands.iter().any(may_publish))

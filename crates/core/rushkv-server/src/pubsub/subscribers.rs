@@ -5,15 +5,18 @@ use std::sync::Arc;
 
 use rushkv_commands::Command;
 use rushkv_commands::publications::CHANNEL_PERMISSION_ERROR;
-use rushkv_pubsub::{Hub, HubCommand, OutputSink, Query, SubscriberId, Topic};
+use rushkv_pubsub::{Hub, HubCommand, OutputSink, Query, SubscriberId, Topic, TopicKind};
+use rushkv_resp::native::Route;
+use rushkv_session::matches_library;
 use rushkv_types::driver::{ConnectionId, Host};
-use rushkv_types::{Duration, Instant};
+use rushkv_types::{Duration, Instant, Slot, compute_slot, get_partition};
 
 use crate::Server;
 use crate::forwarding::tunnel::{Tunnel, is_tunnel};
 use crate::frontend::connection::Connection;
 use crate::frontend::local::{CommandResult, Invocation};
 use crate::frontend::reply_queue::ReplyQueue;
+use crate::frontend::topology::split_address;
 
 /// The time after its last subscriber for which the hub keeps its links.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -36,6 +39,8 @@ pub(crate) struct LocalHub {
     /// The connections whose output waits for their replies. See [`rushkv_session::Session::must_hold_messages`].
     held: BTreeSet<ConnectionId>,
     last_used_at: Instant,
+    /// Whether a primary may have changed since the last turn.
+    pub has_map_change: bool,
 }
 
 impl LocalHub {
@@ -74,9 +79,13 @@ pub(crate) fn run_hub_command(
             if !names.iter().all(|name| kind.is_permitted(key_prefixes, name)) {
                 return Err(CHANNEL_PERMISSION_ERROR.into());
             }
+            if *kind == TopicKind::ShardChannel && follows_primary(server.get_caller(call)) {
+                server.check_shard_primary(compute_slot(&names[0]))?;
+            }
         }
         HubCommand::Unsubscribe(..) | HubCommand::UnsubscribeAll(_) => {}
     }
+    let reply_timeout = server.compute_reply_timeout(call.connection);
     let local_hub = server.pubsub.local_hub.get_or_insert_with(|| {
         let own_address = &server.settings.replication.info.client_address;
         Box::new(LocalHub {
@@ -87,10 +96,11 @@ pub(crate) fn run_hub_command(
             blocked: BTreeSet::new(),
             held: BTreeSet::new(),
             last_used_at: server.now,
+            has_map_change: false,
         })
     });
     let connection = server.clients.modify_connection(call.connection).expect("the caller is connected");
-    connection.session.push_hub_command(&mut local_hub.hub, command, server.now);
+    connection.session.push_hub_command(&mut local_hub.hub, command, server.now, reply_timeout);
     // The reservation makes the connection wait for the hub as for any unanswered request.
     connection.hub_reservation.get_or_insert_with(|| connection.output.reserve_reply());
     Ok(())
@@ -109,12 +119,40 @@ fn write_query_reply(server: &Server, call: &mut Invocation<'_>, query: &Query) 
     query.write_reply(answers, &mut call.writer);
 }
 
+/// Returns whether the library subscribes to its sharded channels again at each new primary, and leaves it to the former one to end them.
+fn follows_primary(connection: &Connection) -> bool {
+    matches_library(&connection.session.library_name, &["ioredis"])
+}
+
 /// Omits the commands that the hub has.
 fn has_unanswered_requests(connection: &Connection) -> bool {
     connection.output.get_reservation_count() > usize::from(connection.hub_reservation.is_some())
 }
 
 impl Server {
+    /// Returns the redirect for `slot`, unless the map names this server as its primary.
+    fn check_shard_primary(&self, slot: Slot) -> CommandResult {
+        let map = self.replicator.get_map();
+        match Route::from_map(map, get_partition(slot, map.get_partition_count())) {
+            Some(route) if route.address != self.settings.replication.info.client_address => {
+                let (host, port) = split_address(route.address);
+                Err(format!("MOVED {slot} {host}:{port}").into())
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Returns the connections that would get messages twice, because they [follow](follows_primary) a primary that has moved.
+    fn list_moved_subscribers(&self, hub: &Hub) -> BTreeSet<ConnectionId> {
+        let is_moved = |(_, connection): &(_, &Connection)| {
+            let subscriber = connection.session.subscriber.filter(|_| follows_primary(connection));
+            subscriber.is_some_and(|each| {
+                hub.has_shard_channel(each.id, |slot| self.check_shard_primary(slot).is_err())
+            })
+        };
+        self.clients.iter_connections().filter(is_moved).map(|(id, _)| id).collect()
+    }
+
     /// Returns whether a connection with held output has got all its replies.
     pub(super) fn has_releasable_output(&self) -> bool {
         let is_answered = |&id| !self.clients.get_connection(id).is_some_and(has_unanswered_requests);
@@ -124,7 +162,9 @@ impl Server {
     /// See [`rushkv_session::Session::must_await_pubsub`].
     pub(crate) fn must_await_pubsub(&mut self, id: ConnectionId, command: Command<'_>) -> bool {
         let connection = self.clients.modify_connection(id).expect("the caller is connected");
-        let has_unanswered_requests = has_unanswered_requests(connection);
+        // The output of the hub would pass a reply that waits behind its reservation.
+        let has_unanswered_requests =
+            has_unanswered_requests(connection) || connection.output.get_delayed_bytes() > 0;
         connection
             .session
             .must_await_pubsub(command, has_unanswered_requests, |script| self.scripts.may_publish(script))
@@ -153,6 +193,11 @@ impl Server {
         while let Some(id) = local_hub.hub.pop_evicted() {
             host.count_event("server_subscriber_evicted");
             self.clients.close_connection(host, id);
+        }
+        if std::mem::take(&mut local_hub.has_map_change) {
+            self.list_moved_subscribers(&local_hub.hub)
+                .into_iter()
+                .for_each(|id| self.clients.close_connection(host, id));
         }
         let has_more_output = self.move_hub_output(&mut local_hub);
         self.pubsub.local_hub = Some(local_hub);

@@ -15,6 +15,7 @@ fn delivery_resumes_within_200_ms_of_the_failure_of_a_primary() {
             script.simulation.wait_for_hub_messages().unwrap();
             assert!(script.simulation.world.now - start_time < 200 * MILLISECOND);
             script.run_for(2_000);
+            assert_eq!(script.simulation.get_hub_eviction_count(), 0);
             script.simulation.finish_pubsub().unwrap();
         });
     }
@@ -90,7 +91,7 @@ fn known_issue_slow_relay_is_overtaken() {
 }
 
 /// Drains or stops the primary repeatedly, each time after `impair_cluster`, and requires the hub to get every acknowledged message.
-fn check_planned_changes(impair_cluster: impl Fn(&mut Script)) {
+fn check_planned_changes(duration_ms: u64, impair_cluster: impl Fn(&mut Script)) {
     for fault in [FaultKind::Drain, FaultKind::Shutdown] {
         run_adjusted_script(
             |plan| (plan.topology.server_count, plan.tuning.min_failure_timeout_ms) = (4, 100),
@@ -100,12 +101,13 @@ fn check_planned_changes(impair_cluster: impl Fn(&mut Script)) {
                 for _ in 0..6 {
                     let primary = script.get_primary();
                     impair_cluster(script);
-                    script.inject_fault(&[primary], fault.clone(), 1_000);
+                    script.inject_fault(&[primary], fault.clone(), duration_ms);
                     script.wait_until(|script| script.get_primary() != primary);
-                    script.run_for(3_000);
+                    script.run_for(duration_ms + 2_000);
                 }
                 let end_time = script.simulation.world.now;
                 script.run_for(500);
+                assert_eq!(script.simulation.get_hub_eviction_count(), 0);
                 script.simulation.check_hub_completeness(start_time..end_time).unwrap();
                 script.simulation.finish_pubsub().unwrap();
             },
@@ -115,14 +117,48 @@ fn check_planned_changes(impair_cluster: impl Fn(&mut Script)) {
 
 #[test]
 fn planned_change_loses_no_message_whose_commit_is_slower_than_the_managers() {
-    check_planned_changes(|script| {
+    check_planned_changes(1_000, |script| {
         script.inject_fault(&script.list_members(), FaultKind::SlowDiskMs(8), 1_000)
     });
 }
 
 #[test]
+fn planned_change_loses_no_message_although_the_managers_are_slow() {
+    check_planned_changes(4_000, |script| {
+        script.inject_fault(&script.list_members(), FaultKind::SlowDiskMs(8), 3_000);
+        script.inject_fault(&MANAGERS, FaultKind::SlowDiskMs(300), 3_000);
+    });
+}
+
+#[test]
+fn subscription_replies_do_not_pass_an_earlier_error() {
+    run_script(|script| {
+        let session = script.open_session(script.get_primary());
+        script.send_lines(session, "SUBSCRIBE a\nUNKNOWN\nSUBSCRIBE b");
+        let replies = [(); 3].map(|()| script.read_session_text(session));
+        assert_eq!(replies, [r#"["subscribe","a",1]"#, "ERR", r#"["subscribe","b",2]"#]);
+    });
+}
+
+#[test]
+fn ioredis_has_sharded_subscriptions_only_at_their_primary() {
+    run_adjusted_script(
+        |plan| plan.topology.server_count = 4,
+        |script| {
+            let [primary, backup, _] = script.get_members();
+            let [subscriber, misrouted] =
+                [primary, backup].map(|server| script.open_library_session(server, "ioredis"));
+            assert_eq!(script.execute_in_session(misrouted, "SSUBSCRIBE a"), "MOVED");
+            assert_eq!(script.execute_in_session(subscriber, "SSUBSCRIBE a"), r#"["ssubscribe","a",1]"#);
+            script.inject_fault(&[primary], FaultKind::Drain, 5_000);
+            script.wait_for_session_end(subscriber);
+        },
+    );
+}
+
+#[test]
 fn planned_change_loses_no_message_that_arrives_after_those_of_the_successor() {
-    check_planned_changes(|script| {
+    check_planned_changes(1_000, |script| {
         let hub = script.simulation.operator.endpoint;
         script.impair_link(&[script.get_primary()], &[hub], LinkEffect::DelayMs(30), 1_000);
     });

@@ -255,6 +255,53 @@ fn subscriber_that_does_not_read_is_disconnected_and_delays_no_other() {
 }
 
 #[test]
+fn subscriptions_beyond_the_memory_limits_are_refused_and_the_others_stay() {
+    let settings = ClusterSettings { server_count: 3, partition_count: 1, ..ClusterSettings::default() };
+    let cluster = TestCluster::start_without_failover(settings);
+    let proxy = Proxy::start(&cluster, &["--threads=1"]);
+    let (endpoints, mut subscribers) = (list_endpoints(&cluster, &proxy), Vec::new());
+    let mut witness = subscribe_at(&proxy.address, "SUBSCRIBE news");
+    // Each pattern is charged 2 MB. A server's hub has 32 MiB, and its registry 64 MiB.
+    for (address, expected_count, expected_error) in
+        [(&endpoints[1], 16, "-OOM the subscriptions"), (&endpoints[0], 16, "-OOM a server")]
+    {
+        for index in 0..=expected_count {
+            let mut subscriber = PlainClient::connect(address);
+            let reply = subscriber.execute_command(&format!("PSUBSCRIBE {index:02}*{}", "?".repeat(1000)));
+            assert!(
+                reply.starts_with(if index < expected_count { "[psubscribe" } else { expected_error }),
+                "{index}: {reply}"
+            );
+            subscribers.push(subscriber);
+        }
+    }
+    proxy.connect().assert_replies(&[("PUBLISH news m", "1")]);
+    assert_eq!(witness.read_reply().unwrap(), "[message news m]");
+}
+
+#[test]
+fn subscriber_is_disconnected_when_a_server_drops_the_messages_for_its_proxy() {
+    let settings = ClusterSettings { server_count: 3, partition_count: 1, ..ClusterSettings::default() };
+    let cluster = TestCluster::start_without_failover(settings);
+    let proxy = Proxy::start(&cluster, &["--threads=1"]);
+    let [mut subscriber, _other_subscriber] =
+        ["SUBSCRIBE small", "SUBSCRIBE large"].map(|command| subscribe_at(&proxy.address, command));
+    let (mut publisher, mut request) =
+        (PlainClient::connect(&cluster.fetch_status().unwrap().partitions[0].primary), Vec::new());
+    encode_request(&mut request, &["PUBLISH", "large", &"m".repeat(4 << 20)]);
+    proxy.run_while_frozen(|| {
+        let is_link_ended = |_: &usize| {
+            publisher.stream.write_all(&request).unwrap();
+            publisher.read_reply().unwrap() == "0"
+        };
+        (0..100).find(is_link_ended).expect("the server buffers without a limit");
+    });
+    let error = subscriber.stream.peek(&mut [0]).err().map(|error| error.kind());
+    assert_ne!(error, Some(std::io::ErrorKind::WouldBlock), "the subscriber stays connected");
+    assert_eq!(subscriber.read_reply(), None);
+}
+
+#[test]
 fn channels_are_limited_by_the_key_prefixes_and_the_role() {
     let temporary_directory = tempfile::tempdir().unwrap();
     let directory = temporary_directory.path().join("credentials").display().to_string();

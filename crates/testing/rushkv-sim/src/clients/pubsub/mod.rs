@@ -104,8 +104,23 @@ pub struct PubSubLoad {
     is_paused: bool,
     hub: Hub,
     hub_links: HubLinks,
-    /// The hub's only subscriber, which never subscribes again.
+    /// The hub's only subscriber, which subscribes again only after the hub has evicted it.
     hub_subscriber: (SubscriberId, Receptions),
+    hub_eviction_count: u64,
+}
+
+fn add_hub_subscriber(hub: &mut Hub, now: rushkv_types::Instant) -> SubscriberId {
+    let id = hub.add_subscriber(0);
+    for (kind, name, _) in SUBSCRIPTIONS {
+        hub.push_command(
+            now,
+            id,
+            HubCommand::Subscribe(kind, [name.as_bytes().into()].into()),
+            Protocol::Resp2,
+            None,
+        );
+    }
+    id
 }
 
 impl PubSubLoad {
@@ -117,15 +132,7 @@ impl PubSubLoad {
         seed: u64,
     ) -> Self {
         let mut hub = Hub::new(&addresses, 64 << 20);
-        let (id, now) = (hub.add_subscriber(0), world.clocks[endpoint].read_monotonic(world.now));
-        for (kind, name, _) in SUBSCRIPTIONS {
-            hub.push_command(
-                now,
-                id,
-                HubCommand::Subscribe(kind, [name.as_bytes().into()].into()),
-                Protocol::Resp2,
-            );
-        }
+        let id = add_hub_subscriber(&mut hub, world.clocks[endpoint].read_monotonic(world.now));
         let mut random = Random::new(seed ^ 0x0123_7b5b_0123_7b5b);
         Self {
             endpoint,
@@ -141,6 +148,7 @@ impl PubSubLoad {
             hub,
             hub_links: HubLinks::new(),
             hub_subscriber: (id, Receptions::new()),
+            hub_eviction_count: 0,
         }
     }
 
@@ -324,7 +332,14 @@ impl PubSubLoad {
             self.hub.take_output(self.hub_subscriber.0, Protocol::Resp2, usize::MAX, &mut output);
         }
         while let Some(push) = take_reply(&mut output.0)? {
-            self.oracle.check_push(&mut self.hub_subscriber.1, &push)?;
+            if push.as_error().is_none() {
+                self.oracle.check_push(&mut self.hub_subscriber.1, &push)?;
+            }
+        }
+        if self.hub.pop_evicted().is_some() {
+            self.hub_eviction_count += 1;
+            self.hub.remove_subscriber(self.hub_subscriber.0);
+            self.hub_subscriber = (add_hub_subscriber(&mut self.hub, now), Receptions::new());
         }
         Ok(())
     }
@@ -404,6 +419,11 @@ impl Simulation {
                 format!("subscriber {index} gets no messages for {name}"),
             ))
         })
+    }
+
+    /// Returns how often the hub has evicted its subscriber.
+    pub fn get_hub_eviction_count(&self) -> u64 {
+        self.pubsub.as_ref().map_or(0, |load| load.hub_eviction_count)
     }
 
     /// Requires the hub to have received each acknowledged message whose request was sent within `period`.
