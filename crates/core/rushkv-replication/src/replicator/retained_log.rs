@@ -91,6 +91,20 @@ impl Replicator {
         Some(RetentionUpdate { bounds, now })
     }
 
+    /// Returns the size that each log retains even if all others grow, and the disk becomes almost full.
+    pub fn compute_guaranteed_log_bytes(&self) -> u64 {
+        let max_bytes =
+            self.get_retention_policy().and_then(|policy| policy.log).unwrap_or_default().max_bytes;
+        let capacity_bytes = self.context.checkpoint.disk_space.capacity_bytes.unwrap_or(u64::MAX);
+        max_bytes.min(capacity_bytes / CAPACITY_DIVISOR / self.replicas.get_count().max(1) as u64)
+            / LOW_SPACE_DIVISOR
+    }
+
+    /// Returns a counter of the bytes that a promoted partition has logged.
+    pub fn count_logged_bytes(&self, partition: PartitionId) -> u64 {
+        self.get_promoted_state(partition).log.get_total_bytes()
+    }
+
     /// Includes the idle replicas in a checkpoint if the bounds have changed, or if a part of their logs may have expired.
     pub(super) fn trim_retained_logs(&mut self) {
         let Some(policy) = self.get_retention_policy() else { return };

@@ -104,6 +104,11 @@ impl EntryLog {
         block.map_or(0, |block| block.start_offset + block.get_end(version) as u64 - self.base_offset)
     }
 
+    /// Returns the size of the payloads since the creation of this log, whether or not they are still in memory.
+    pub fn get_total_bytes(&self) -> u64 {
+        self.end_offset
+    }
+
     /// Returns the size of the payloads after `version`.
     pub fn get_bytes_after(&self, version: Version) -> u64 {
         self.end_offset - self.base_offset - self.get_bytes_through(version)
