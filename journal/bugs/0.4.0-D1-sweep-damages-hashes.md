@@ -34,3 +34,4 @@ hash costs a short scan.
 
 **Limits.** Deleted fields do not return. A header that lost all its deadlines is repaired only in a partition that has some expiring key, and
 between two checkpoints without a write to it, or else by the next command that sets a deadline. Until then, `HLEN` and `HGETALL` can omit fields.
+If deletions take such a count to 0, the omitted fields remain in the engine without a header, and reappear in a later hash of that name.

@@ -13,4 +13,4 @@
 **Cost.** A blocked consumer whose stream was evicted loads it again. `HEXPIRE` adds two small elements per field to a full disk.
 
 **Open.** A pass still reads at most 5,000 keys or 2.5 MB per second and server. A higher rate takes reads from clients. The fix is an index of deadlines,
-which is a new stored format.
+which is a new stored format. Without it, `expired` events are also late after a change of primary.

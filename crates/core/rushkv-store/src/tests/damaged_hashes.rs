@@ -81,6 +81,10 @@ fn a_sweep_during_a_checkpoint_keeps_a_persisted_field() {
     harness.deliver_output(output);
     assert!(harness.store.has_expired_keys(PARTITION));
     commit_sweep(&mut harness);
+    harness.run_checkpoint();
+    // A command would repair the hash.
+    let stored = StoredHash::read_engine(&harness.engine);
+    assert!(stored.is_consistent() && stored.list_fields().keys().eq(["kept", "long"]));
     assert_eq!(harness.run_command("HMGET h kept short long"), "*3\r\n$1\r\n1\r\n$-1\r\n$1\r\n1\r\n");
     assert_eq!(harness.run_command("HLEN h"), ":2\r\n");
 }
