@@ -27,6 +27,7 @@ READ_COMMANDS = {
     "list": "LRANGE {} 0 -1",
     "set": "SMEMBERS {}",
     "zset": "ZRANGE {} 0 -1 WITHSCORES",
+    "stream": "XRANGE {} - +",
 }
 
 
@@ -59,6 +60,12 @@ def read_contents(client: Any) -> dict[str, dict[str, Any]]:
         value = client.execute_command(*READ_COMMANDS[key_type].format(key).split())
         if isinstance(value, dict | set):
             value = sorted(value.items() if isinstance(value, dict) else value)
+        if key_type == "stream":
+            pending = client.xpending_range(key, "group", "-", "+", 10_000)
+            deliveries = [(each["message_id"], each["consumer"], each["times_delivered"]) for each in pending]
+            value = [value, deliveries, client.xinfo_groups(key)[0]["last-delivered-id"]]
+        elif key.endswith(":fields"):
+            value = [value, client.hpexpiretime(key, *(field for field, _ in value))]
         contents[key] = {
             "type": key_type,
             "value": repr(value),
@@ -78,6 +85,13 @@ def write_keys(client: Any, prefix: str) -> list[list[str]]:
         client.rpush(f"{name}:list", *members)
         client.sadd(f"{name}:set", *members)
         client.zadd(f"{name}:zset", {member: index / 4 - 1 for index, member in enumerate(members)})
+        client.hset(f"{name}:fields", mapping=dict.fromkeys(members, "value"))
+        client.hpexpireat(f"{name}:fields", YEAR_2100_MS, *members[::2])
+        # Thousands of log entries would start a checkpoint.
+        script = "for _, field in ipairs(ARGV) do redis.call('XADD', KEYS[1], '*', field, 'value') end"
+        client.eval(script, 1, f"{name}:stream", *members)
+        client.xgroup_create(f"{name}:stream", "group", 0)
+        client.xreadgroup("group", "consumer", {f"{name}:stream": ">"}, count=member_count // 2 + 1)
     for key_type in READ_COMMANDS:
         client.pexpireat(f"{prefix}:5:{key_type}", YEAR_2100_MS)
     for index in range(50):
@@ -103,6 +117,9 @@ def change_keys(client: Any, prefix: str) -> None:
     client.srem(f"{prefix}:3000:set", "member7")
     client.zincrby(f"{prefix}:3000:zset", 0.1, "member7")
     client.persist(f"{prefix}:5:hash")
+    client.hpersist(f"{prefix}:3000:fields", "member8")
+    client.hpexpireat(f"{prefix}:300:fields", YEAR_2100_MS + 1, "member7")
+    client.xtrim(f"{prefix}:3000:stream", 2000, approximate=False)
     client.delete(f"{prefix}:3000:hash", f"{prefix}:1:string")
     client.rename(f"{{{prefix}}}:union", f"{{{prefix}}}:renamed")
 

@@ -18,10 +18,12 @@ from redis import RedisCluster
 from redis.exceptions import NoPermissionError
 
 SOURCE_DIRECTORY = Path(__file__).parent
+LATEST_FEATURE_VERSION = 2
 
 
 class StoredDataTest(unittest.TestCase):
     release = "e7d3e26"
+    feature_version = 0
     max_start_count = 2
 
     def setUp(self) -> None:
@@ -50,7 +52,8 @@ class StoredDataTest(unittest.TestCase):
         for start_count in range(1, self.max_start_count + 1):
             with FixtureCluster(self.directory) as cluster:
                 cluster.wait_until_healthy()
-                self.assertEqual(cluster.fetch_status()["feature_version"], 2 if start_count == 3 else 0)
+                expected_version = LATEST_FEATURE_VERSION if start_count == 3 else self.feature_version
+                self.assertEqual(cluster.fetch_status()["feature_version"], expected_version)
                 if start_count == 2:
                     cluster.finalize_upgrade()
                 cluster.run_admin("verify")
@@ -89,6 +92,14 @@ class StoredVersionZeroTest(StoredDataTest):
     """Release 0.3.0 added catalog 4 and manager state 3, and defines feature version 0."""
 
     release = "bdb8bec"
+    max_start_count = 3
+
+
+class StoredVersionOneTest(StoredDataTest):
+    """Release 0.4.0 added streams, expiring fields, catalog 5 and manager state 4."""
+
+    release = "b4d1120"
+    feature_version = 1
     max_start_count = 3
 
 

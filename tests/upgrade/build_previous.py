@@ -1,6 +1,8 @@
 #!/usr/bin/env python3
 """Builds the previous release from the git history, unless that has been done, and prints the path of its executable.
 
+Usage: build_previous.py [COMMIT], where COMMIT selects another release.
+
 If it uses the workspace's version of RocksDB, it links the library that `cargo build --release` has compiled.
 """
 
@@ -13,7 +15,7 @@ import sys
 import tomllib
 from pathlib import Path
 
-PREVIOUS_COMMIT = "bdb8bec0"
+PREVIOUS_COMMIT = sys.argv[1] if len(sys.argv) > 1 else "b4d11203"
 ROCKSDB_PACKAGE = "rust-librocksdb-sys"
 WORKSPACE = Path(__file__).resolve().parents[2]
 TARGET_DIRECTORY = WORKSPACE / os.environ.get("CARGO_TARGET_DIR", "target")

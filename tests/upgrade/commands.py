@@ -28,6 +28,12 @@ def run_commands(client: Any, name: str) -> None:
     assert client.eval("return redis.call('GETDEL', KEYS[1])", 1, key) == b"2", name
     client.rpush(key, "job")
     assert client.blpop([key], 10) == (key.encode(), b"job"), name
+    client.hset(key, "field", 1)
+    assert client.hexpire(key, 3600, "field") == [1], name
+    assert client.hdel(key, "field") == 1, name
+    entry_id = client.xadd(key, {"field": 1})
+    assert client.xrange(key) == [(entry_id, {b"field": b"1"})], name
+    assert client.delete(key) == 1, name
 
 
 def check_commands(client: Any, name: str) -> None:

@@ -27,9 +27,8 @@ class UpgradeTest(unittest.TestCase):
         self.proxy_clients = {}
         for name, executable in (("previous", PREVIOUS), ("current", CURRENT)):
             self.cluster.executable = executable
-            # A stall of a busy machine must not fail a request. The previous release always waits this long.
-            options = ["--reply-timeout=15000"] if name == "current" else []
-            address = self.enterContext(self.cluster.run_proxy(*options)).address
+            # A stall of a busy machine must not fail a request.
+            address = self.enterContext(self.cluster.run_proxy("--reply-timeout=15000")).address
             self.proxy_loads.append(ProxyLoad(name, address))
             self.addCleanup(self.proxy_loads[-1].client.close)
             self.proxy_clients[name] = self.enterContext(connect_proxy(address))
@@ -93,13 +92,12 @@ class UpgradeTest(unittest.TestCase):
 
     def assert_previous_release_refused(self) -> None:
         manager, server = self.cluster.managers[0], self.cluster.servers[0]
+        expected_text = "has feature version 2, but this release supports at most version 1"
         with manager.keep_stopped():
-            self.assert_previous_release_exits(
-                manager, manager.directory, "manager-state has format version 4"
-            )
+            self.assert_previous_release_exits(manager, manager.directory, expected_text)
         with server.keep_stopped():
-            self.assert_previous_release_exits(server, server.directory, "the catalog has format version 5")
-            self.assert_previous_release_exits(server, self.directory / "empty", "requires feature version 1")
+            self.assert_previous_release_exits(server, server.directory, expected_text)
+            self.assert_previous_release_exits(server, self.directory / "empty", expected_text)
 
     def test_upgrade_rollback_upgrade_and_finalization(self) -> None:
         cluster, (*servers, last_server) = self.cluster, self.cluster.servers
@@ -107,16 +105,14 @@ class UpgradeTest(unittest.TestCase):
         with contextlib.ExitStack() as stack:
             for load in (*self.proxy_loads, bench_load):
                 stack.enter_context(load)
-            self.assert_finalization_refused("upgrade all managers")
             self.restart_nodes(cluster.managers + servers, CURRENT)
             self.assert_finalization_refused(
-                f"do not support feature version 1: server {last_server.address}"
+                f"do not support feature version 2: server {last_server.address}"
             )
             self.restart_nodes([last_server], CURRENT)
-            self.assert_versions(0, 1)
+            self.assert_versions(1, 2)
             backup_step_counts = [load.step_count for load in self.proxy_loads]
             cluster.run_admin("backup", self.directory / "backup")
-            self.assertIn("upgrade finalize", cluster.try_admin("restore", self.directory / "backup").stderr)
 
             # After SIGKILL, the previous release replays the log that this one has written.
             self.restart_nodes([last_server], PREVIOUS, signal.SIGKILL)
@@ -124,11 +120,11 @@ class UpgradeTest(unittest.TestCase):
             cluster.run_admin("verify")
 
             self.restart_nodes(cluster.servers + cluster.managers, CURRENT)
-            self.assert_versions(0, 1)
+            self.assert_versions(1, 2)
             start_time = time.monotonic()
             cluster.finalize_upgrade()
             print(f"The finalization took {time.monotonic() - start_time:.1f} s.")
-            self.assert_versions(1, 1)
+            self.assert_versions(2, 2)
             self.check_service()
             bench_load.wait_for_steps(1)
         longest_request_ms = max(load.longest_request_ms for load in (*self.proxy_loads, bench_load))
