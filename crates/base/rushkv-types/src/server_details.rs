@@ -23,6 +23,21 @@ impl Extension for ServerDetails {
     const TAG: &'static str = "details";
 }
 
+/// The problems of a server's continuous backup. Each heartbeat with a report has it, while there are any.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ArchiveReport {
+    /// The age of the oldest write that the archive may lack, if the interval does not explain it.
+    pub lag_s: Option<u64>,
+    /// The latest error of the store during that time.
+    pub error: Option<String>,
+    /// The server has left a gap within the last hour.
+    pub has_gap: bool,
+}
+
+impl Extension for ArchiveReport {
+    const TAG: &'static str = "archive-report";
+}
+
 /// The number of pops whose undelivered items are only on the server's disk. Each heartbeat with a report has it, unless it is 0.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PendingReturnCount(pub u32);

@@ -2,6 +2,7 @@
 //!
 //! ```text
 //! progress/CLUSTER-STORE                     up to when each partition's log is archived
+//! progress/pin.CLUSTER.RESTORE.EXPIRY        suspends the pruning
 //! CLUSTER/PARTITION/snapshots/GENERATION-…   lists the pages of a snapshot, and is written after them
 //! CLUSTER/PARTITION/pages/GENERATION-…       keys, as the write that creates them
 //! CLUSTER/PARTITION/log/GENERATION-…         consecutive writes
@@ -14,18 +15,22 @@
 mod encoding;
 mod listing;
 mod names;
+mod pins;
 mod progress;
 mod prune;
 mod rebuild;
+#[cfg(test)]
+mod tests;
 mod upload;
 
+use rushkv_types::WallTime;
 use rushkv_types::storage::StorageError;
 
 pub use listing::{Chain, PartitionListing, TimeRange, intersect_ranges};
 pub use names::{Generation, LogName, PartitionDirectory, SnapshotName};
-pub use progress::{ArchiveProgress, list_clusters};
-pub use prune::prune_partition;
-pub use rebuild::{KeySelection, RestorePlan};
+pub use pins::Pin;
+pub use progress::{ArchiveProgress, list_clusters, list_servers, read_store_time};
+pub use rebuild::{KeySelection, RestoreEnd, RestorePlan};
 pub use upload::{SnapshotUpload, upload_log};
 
 /// The reason why an operation on the archive failed.
@@ -52,7 +57,10 @@ pub trait ObjectStore: Send + Sync + std::fmt::Debug {
     /// Reads objects concurrently. One that does not exist is `None`.
     fn get_objects(&self, names: &[String]) -> ArchiveResult<Vec<Option<Vec<u8>>>>;
     /// Returns the name within `directory` and the size of each object whose name is above `offset`, in any order.
+    /// It fails instead of omitting an object.
     fn list_objects(&self, directory: &str, offset: &str) -> ArchiveResult<Vec<(String, u64)>>;
+    /// Returns when an object was written by the store's clock, if it exists.
+    fn read_modification_time(&self, name: &str) -> ArchiveResult<Option<WallTime>>;
     /// Deletes those of the objects that exist.
     fn delete_objects(&self, names: &[String]) -> ArchiveResult<()>;
 }

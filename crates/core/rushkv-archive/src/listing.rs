@@ -1,11 +1,15 @@
 //! What the names of a partition's objects show: which snapshots the log continues, and for how long.
 
+use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
 use rushkv_types::retention::LogCursor;
 use rushkv_types::{Version, WallTime};
 
-use crate::{ArchiveProgress, ArchiveResult, LogName, ObjectStore, PartitionDirectory, SnapshotName};
+use crate::names::PageName;
+use crate::{
+    ArchiveProgress, ArchiveResult, Generation, LogName, ObjectStore, PartitionDirectory, SnapshotName,
+};
 
 /// Restorable times.
 pub type TimeRange = RangeInclusive<WallTime>;
@@ -13,7 +17,10 @@ pub type TimeRange = RangeInclusive<WallTime>;
 /// The snapshots and the log objects of a partition, each sorted by generation and version.
 pub struct PartitionListing {
     pub(crate) directory: PartitionDirectory,
+    /// Those whose pages are all listed.
     pub(crate) snapshots: Vec<SnapshotName>,
+    pub(crate) incomplete_snapshots: Vec<SnapshotName>,
+    pub(crate) pages: Vec<PageName>,
     pub(crate) logs: Vec<LogName>,
 }
 
@@ -48,16 +55,41 @@ impl PartitionListing {
         Self::read_snapshots(store, directory)?.read_logs(store, "")
     }
 
-    /// Returns the chain of the latest snapshot, without an end time. It lists no earlier log.
-    pub fn read_last_chain(
+    /// Lists all snapshots, and only the log that [`Self::list_last_chains`] needs for `generation`, or for all.
+    pub fn read_recent(
         store: &dyn ObjectStore,
         directory: PartitionDirectory,
-    ) -> ArchiveResult<Option<Chain>> {
+        generation: Option<Generation>,
+    ) -> ArchiveResult<Self> {
         let listing = Self::read_snapshots(store, directory)?;
-        let Some(&snapshot) = listing.snapshots.last() else { return Ok(None) };
-        let listing =
-            listing.read_logs(store, &snapshot.generation.format_prefix(snapshot.cursor.entry.version))?;
-        Ok(Some(listing.follow_snapshot(snapshot, &ArchiveProgress::default())))
+        let chains = listing.list_last_chains().into_iter();
+        let first_snapshot = chains
+            .map(|chain| chain.snapshot)
+            .find(|snapshot| generation.is_none_or(|generation| snapshot.generation == generation));
+        let offset =
+            first_snapshot.map(|snapshot| snapshot.generation.format_prefix(snapshot.cursor.entry.version));
+        listing.read_logs(store, &offset.unwrap_or_default())
+    }
+
+    /// Returns the chain of each generation's latest complete snapshot, without an end time.
+    pub fn list_last_chains(&self) -> Vec<Chain> {
+        let generations = self.snapshots.chunk_by(|left, right| left.generation == right.generation);
+        let snapshots = generations.filter_map(<[_]>::last);
+        snapshots.map(|&snapshot| self.follow_snapshot(snapshot, &ArchiveProgress::default())).collect()
+    }
+
+    /// Returns the highest [`Generation::sequence`] of any object, or 0.
+    pub fn get_max_sequence(&self) -> u64 {
+        let generations =
+            (self.snapshots.iter().chain(&self.incomplete_snapshots).map(|name| name.generation))
+                .chain(self.pages.iter().map(|name| name.generation))
+                .chain(self.logs.iter().map(|name| name.generation));
+        generations.max().unwrap_or_default().sequence
+    }
+
+    /// Returns whether a snapshot lacks a page.
+    pub fn has_incomplete_snapshot(&self) -> bool {
+        !self.incomplete_snapshots.is_empty()
     }
 
     fn read_snapshots(store: &dyn ObjectStore, directory: PartitionDirectory) -> ArchiveResult<Self> {
@@ -65,7 +97,17 @@ impl PartitionListing {
         let mut snapshots: Vec<_> =
             names.iter().filter_map(|(name, _)| SnapshotName::parse_name(name)).collect();
         snapshots.sort_by_key(|name| (name.generation, name.cursor.entry.version, name.time));
-        Ok(Self { directory, snapshots, logs: Vec::new() })
+        // The pages are written before their snapshot, so they are listed after it.
+        let (mut pages, mut byte_counts) = (Vec::new(), BTreeMap::<_, u64>::new());
+        for (name, byte_count) in store.list_objects(&directory.format_directory("pages"), "")? {
+            let Some(page) = PageName::parse_name(&name) else { continue };
+            *byte_counts.entry(PageName { index: 0, ..page }).or_default() += byte_count;
+            pages.push(page);
+        }
+        let (snapshots, incomplete_snapshots) = snapshots.into_iter().partition(|snapshot| {
+            byte_counts.get(&snapshot.get_page_name(0)).copied().unwrap_or(0) >= snapshot.byte_count
+        });
+        Ok(Self { directory, snapshots, incomplete_snapshots, pages, logs: Vec::new() })
     }
 
     fn read_logs(mut self, store: &dyn ObjectStore, offset: &str) -> ArchiveResult<Self> {
@@ -82,7 +124,7 @@ impl PartitionListing {
         snapshot_bytes + self.logs.iter().map(|name| name.byte_count).sum::<u64>()
     }
 
-    fn follow_snapshot(&self, snapshot: SnapshotName, progress: &ArchiveProgress) -> Chain {
+    pub(crate) fn follow_snapshot(&self, snapshot: SnapshotName, progress: &ArchiveProgress) -> Chain {
         let (generation, mut version) = (snapshot.generation, snapshot.cursor.entry.version);
         let first_index = self
             .logs
@@ -146,7 +188,6 @@ mod tests {
     use rushkv_types::{EntryId, Epoch, PartitionId};
 
     use super::*;
-    use crate::Generation;
 
     fn build_cursor(version: u64) -> LogCursor {
         LogCursor {
@@ -177,6 +218,8 @@ mod tests {
                 partition: PartitionId::FIRST,
             },
             snapshots: snapshot_versions.iter().map(build_snapshot).collect(),
+            incomplete_snapshots: Vec::new(),
+            pages: Vec::new(),
             logs: logs.iter().map(build_log).collect(),
         }
     }

@@ -66,7 +66,7 @@ impl SnapshotName {
 }
 
 /// Describes a part of a snapshot.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct PageName {
     pub generation: Generation,
     pub version: Version,

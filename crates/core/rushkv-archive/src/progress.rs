@@ -6,13 +6,13 @@ use rushkv_types::{ClusterId, PartitionId, StoreId, Version, WallTime};
 use serde::{Deserialize, Serialize};
 
 use crate::encoding::{decode_object, put_value};
-use crate::{ArchiveResult, Generation, ObjectStore};
+use crate::{ArchiveError, ArchiveResult, Generation, ObjectStore};
 
-const DIRECTORY: &str = "progress";
+pub(crate) const DIRECTORY: &str = "progress";
 
 /// Statements that all writes of a partition which were acknowledged before a time have at most a version, and that a
 /// generation's log was uploaded through that version. Each server stores its own.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ArchiveProgress {
     /// The number of partitions of the cluster.
     pub partition_count: u32,
@@ -55,38 +55,65 @@ impl ArchiveProgress {
         self.marks.retain(|_, (time, _)| *time >= min_time);
     }
 
-    /// Replaces the object of `server`. With `is_first`, it keeps and adds the statements of the server's earlier runs.
+    /// Replaces the object of `server`, and returns whether that was `expected`. Otherwise it is from an earlier run, or the
+    /// store has been exchanged, and its statements are kept and added.
     pub fn upload_marks(
         &mut self,
         store: &dyn ObjectStore,
         (cluster, server): (ClusterId, StoreId),
-        is_first: bool,
-    ) -> ArchiveResult<()> {
-        let name = format!("{DIRECTORY}/{cluster}-{server}");
-        if is_first && let [Some(bytes)] = &store.get_objects(std::slice::from_ref(&name))?[..] {
-            // A damaged object only shortens the restorable range, and must not stop the archive.
-            self.merge_marks(decode_object(&name, Some(bytes)).unwrap_or_default(), 0);
+        expected: Option<&Self>,
+    ) -> ArchiveResult<bool> {
+        let name = format_name(cluster, server);
+        let bytes = store.get_objects(std::slice::from_ref(&name))?.pop().flatten();
+        // A damaged object only shortens the restorable range, and must not stop the archive.
+        let stored: Option<Self> = decode_object(&name, bytes.as_deref()).ok();
+        let is_expected = stored.as_ref() == expected;
+        if let Some(stored) = stored.filter(|_| !is_expected) {
+            self.merge_marks(stored, 0);
         }
-        put_value(store, &name, self).map(drop)
+        put_value(store, &name, self).map(|_| is_expected)
     }
 
-    /// Returns the statements of all servers of `cluster`. Read them before any listing that they are compared with.
-    pub fn read_cluster(store: &dyn ObjectStore, cluster: ClusterId) -> ArchiveResult<Self> {
-        let names = store
-            .list_objects(DIRECTORY, "")?
-            .into_iter()
-            .filter(|(name, _)| parse_cluster(name) == Some(cluster));
-        let (names, mut progress): (Vec<_>, _) =
-            (names.map(|(name, _)| format!("{DIRECTORY}/{name}")).collect(), Self::default());
+    /// Returns the statements of all servers of `cluster`, and the errors of the damaged objects, without which fewer times
+    /// are restorable. Read them before any listing that they are compared with.
+    pub fn read_cluster(
+        store: &dyn ObjectStore,
+        cluster: ClusterId,
+    ) -> ArchiveResult<(Self, Vec<ArchiveError>)> {
+        let names: Vec<_> =
+            list_servers(store, cluster)?.into_iter().map(|server| format_name(cluster, server)).collect();
+        let (mut progress, mut errors) = (Self::default(), Vec::new());
         for (name, bytes) in names.iter().zip(store.get_objects(&names)?) {
-            progress.merge_marks(decode_object(name, bytes.as_deref())?, 0);
+            match decode_object(name, bytes.as_deref()) {
+                Ok(marks) => progress.merge_marks(marks, 0),
+                Err(error @ ArchiveError::Damaged(_)) => errors.push(error),
+                Err(error) => return Err(error),
+            }
         }
-        Ok(progress)
+        Ok((progress, errors))
     }
+}
+
+fn format_name(cluster: ClusterId, server: StoreId) -> String {
+    format!("{DIRECTORY}/{cluster}-{server}")
 }
 
 fn parse_cluster(name: &str) -> Option<ClusterId> {
     name.rsplit_once('-')?.0.parse().ok()
+}
+
+/// Returns the servers of `cluster` that have written to `store`.
+pub fn list_servers(store: &dyn ObjectStore, cluster: ClusterId) -> ArchiveResult<BTreeSet<StoreId>> {
+    let (names, prefix) = (store.list_objects(DIRECTORY, "")?, format!("{cluster}-"));
+    Ok(names.iter().filter_map(|(name, _)| name.strip_prefix(&prefix)?.parse().ok()).collect())
+}
+
+/// Returns a time that the clock of `store` has reached: that of the latest progress of `server`, or else 0.
+pub fn read_store_time(
+    store: &dyn ObjectStore,
+    (cluster, server): (ClusterId, StoreId),
+) -> ArchiveResult<WallTime> {
+    Ok(store.read_modification_time(&format_name(cluster, server))?.unwrap_or(0))
 }
 
 /// Returns the clusters that have written to `store`.

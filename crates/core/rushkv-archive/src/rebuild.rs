@@ -6,12 +6,14 @@ use rushkv_store::WriteApplier;
 use rushkv_types::feed::FeedWrite;
 use rushkv_types::storage::Engine;
 use rushkv_types::{ReplicaId, Version, WallTime, compute_slot, get_hash_key};
+use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
 use crate::encoding::{decode_object, verify_object};
 use crate::upload::Manifest;
 use crate::{
-    ArchiveError, ArchiveProgress, ArchiveResult, Chain, ObjectStore, PartitionDirectory, PartitionListing,
+    ArchiveError, ArchiveProgress, ArchiveResult, Chain, Generation, LogName, ObjectStore,
+    PartitionDirectory, PartitionListing,
 };
 
 /// Objects are read concurrently up to this number or this stored size.
@@ -49,13 +51,23 @@ impl KeySelection {
     }
 }
 
+/// The last write that a restore of one partition can apply. It fixes the result while the archive grows.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RestoreEnd {
+    /// The generation.
+    pub generation: Generation,
+    /// The version.
+    pub version: Version,
+}
+
 /// The objects that restore one partition.
 #[derive(Clone, Debug)]
 pub struct RestorePlan {
     directory: PartitionDirectory,
-    /// Has only the log objects that may hold a write up to `time`.
+    /// Has only the log objects that may hold a write up to `time` and `max_version`.
     pub chain: Chain,
     time: Option<WallTime>,
+    max_version: Version,
 }
 
 impl PartitionListing {
@@ -65,26 +77,95 @@ impl PartitionListing {
         progress: &ArchiveProgress,
         time: Option<WallTime>,
     ) -> ArchiveResult<Option<RestorePlan>> {
-        let mut chains = self.iter_chains(progress);
+        let mut chains = self.select_chains(progress, time).into_values();
         let chain = match time {
-            Some(time) => chains.rfind(|chain| chain.get_range().contains(&time)),
-            // A successor's later snapshot can have an earlier version, from which no log was uploaded or kept.
-            None => {
-                let last_chains: BTreeMap<_, _> =
-                    chains.map(|chain| (chain.snapshot.generation, chain)).collect();
-                last_chains.into_values().max_by_key(|chain| chain.end_time.max(chain.snapshot.time))
-            }
+            // A cluster that has been started from copies of the disks writes a later generation.
+            Some(_) => chains.next(),
+            None => chains.max_by_key(|chain| chain.end_time.max(chain.snapshot.time)),
         };
-        let Some(mut chain) = chain else { return Ok(None) };
-        if let (None, Some(version)) = (time, chain.missing_version) {
-            let directory = self.directory.format_directory("log");
-            return Err(ArchiveError::Damaged(format!(
-                "{directory} lacks the object with version {version}"
-            )));
+        // Its pages may suffice for one slot. Otherwise their verification names the missing one.
+        let chain = chain.or_else(|| {
+            let mut chains =
+                self.incomplete_snapshots.iter().map(|&name| self.follow_snapshot(name, progress));
+            chains.rfind(|chain| time.is_none_or(|time| chain.get_range().contains(&time)))
+        });
+        let Some(chain) = chain else { return Ok(None) };
+        if time.is_none() {
+            self.check_end(&chain)?;
         }
-        let last_index = chain.logs.iter().position(|log| time.is_some_and(|time| log.last_time > time));
-        chain.logs.truncate(last_index.map_or(usize::MAX, |index| index + 1));
-        Ok(Some(RestorePlan { directory: self.directory, chain, time }))
+        Ok(Some(self.build_plan(chain, time, Version::MAX)))
+    }
+
+    /// Returns the plan with the result that an earlier one for `time` and `end` had, unless its objects are gone.
+    pub fn plan_resumption(&self, time: Option<WallTime>, end: RestoreEnd) -> Option<RestorePlan> {
+        let snapshots = self.incomplete_snapshots.iter().chain(&self.snapshots).filter(|snapshot| {
+            snapshot.generation == end.generation
+                && snapshot.cursor.entry.version <= end.version
+                && time.is_none_or(|time| snapshot.time <= time)
+        });
+        let mut chains =
+            snapshots.map(|&snapshot| self.follow_snapshot(snapshot, &ArchiveProgress::default()));
+        let chain = chains.rfind(|chain| chain.get_cursor().entry.version >= end.version)?;
+        Some(self.build_plan(chain, time, end.version))
+    }
+
+    /// Returns a pair of plans for each other generation that covers a time together with that of `plan`. Their results are equal
+    /// unless two clusters with one id have written the archive. The first plan has the generation of `plan`.
+    pub fn list_overlaps(&self, progress: &ArchiveProgress, plan: &RestorePlan) -> Vec<[RestorePlan; 2]> {
+        let generation = plan.chain.snapshot.generation;
+        let plan_pair = |other_chain: Chain| {
+            let time = Some(plan.time.unwrap_or(other_chain.end_time));
+            let mut chains = self.select_chains(progress, time);
+            let pair = [chains.remove(&generation)?, chains.remove(&other_chain.snapshot.generation)?];
+            // Only one may have a write that was executed before the time, and acknowledged after it.
+            let max_version = pair.iter().map(|chain| chain.get_cursor().entry.version).min()?;
+            Some(pair.map(|chain| self.build_plan(chain, time, max_version)))
+        };
+        self.select_chains(progress, plan.time).into_values().filter_map(plan_pair).collect()
+    }
+
+    /// Forgets the objects of `generation`.
+    pub fn remove_generation(&mut self, generation: Generation) {
+        self.snapshots.retain(|name| name.generation != generation);
+        self.incomplete_snapshots.retain(|name| name.generation != generation);
+        self.logs.retain(|name| name.generation != generation);
+    }
+
+    /// Returns the chain of each generation that covers `time`, if given, and whose snapshot has the highest version.
+    /// A successor's later snapshot can have an earlier version, from which no log was uploaded or kept.
+    fn select_chains(
+        &self,
+        progress: &ArchiveProgress,
+        time: Option<WallTime>,
+    ) -> BTreeMap<Generation, Chain> {
+        let chains = self.iter_chains(progress);
+        let chains = chains.filter(|chain| time.is_none_or(|time| chain.get_range().contains(&time)));
+        chains.map(|chain| (chain.snapshot.generation, chain)).collect()
+    }
+
+    /// Fails if the archive shows a write after the end of `chain` that it cannot restore.
+    fn check_end(&self, chain: &Chain) -> ArchiveResult<()> {
+        let (directory, cursor) = (self.directory.format_directory("log"), chain.get_cursor());
+        let is_later = |log: &&LogName| {
+            log.last_time > (chain.end_time + 1).max(chain.snapshot.time)
+                && (log.cursor.recovery_epoch, log.cursor.entry.version)
+                    > (cursor.recovery_epoch, cursor.entry.version)
+        };
+        let message = match (chain.missing_version, self.logs.iter().find(is_later)) {
+            (Some(version), _) => format!("{directory} lacks the object with version {version}"),
+            (None, Some(log)) => format!("no snapshot precedes {}", self.directory.format_log(log)),
+            (None, None) => return Ok(()),
+        };
+        Err(ArchiveError::Damaged(format!("{message}; only earlier times are restorable")))
+    }
+
+    fn build_plan(&self, mut chain: Chain, time: Option<WallTime>, max_version: Version) -> RestorePlan {
+        let is_last = |log: &LogName| {
+            time.is_some_and(|time| log.last_time > time) || log.cursor.entry.version >= max_version
+        };
+        chain.logs.truncate(chain.logs.iter().position(is_last).map_or(usize::MAX, |index| index + 1));
+        let max_version = max_version.min(chain.get_cursor().entry.version);
+        RestorePlan { directory: self.directory, chain, time, max_version }
     }
 }
 
@@ -113,6 +194,11 @@ fn visit_objects(
 }
 
 impl RestorePlan {
+    /// Returns what [`PartitionListing::plan_resumption`] needs.
+    pub fn get_end(&self) -> RestoreEnd {
+        RestoreEnd { generation: self.chain.snapshot.generation, version: self.max_version }
+    }
+
     fn list_pages(
         &self,
         store: &dyn ObjectStore,
@@ -162,7 +248,10 @@ impl RestorePlan {
             // The writes that a standby has copied together have one version, and are in one object.
             let previous_version = version;
             for write in decode_object::<Vec<FeedWrite>>(name, bytes)? {
-                if write.version > previous_version && self.time.is_none_or(|time| write.time <= time) {
+                if write.version > previous_version
+                    && write.version <= self.max_version
+                    && self.time.is_none_or(|time| write.time <= time)
+                {
                     applier.push_write(write.clears_partition, &write.mutations)?;
                     version = write.version;
                 }

@@ -1,7 +1,8 @@
 //! The [`ObjectStore`] of a directory or of an S3-compatible bucket.
 
-use std::fs::{self, DirBuilder};
-use std::os::unix::fs::DirBuilderExt;
+mod directory;
+
+use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
@@ -9,11 +10,13 @@ use std::time::Duration;
 use anyhow::{Context, bail, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use object_store::aws::AmazonS3Builder;
-use object_store::local::LocalFileSystem;
 use object_store::path::Path as ObjectPath;
 use object_store::{Certificate, ClientOptions, ObjectStoreExt, RetryConfig};
 use rushkv_archive::{ArchiveError, ArchiveResult, ObjectStore};
+use rushkv_types::WallTime;
 use tokio::runtime::{Builder, Runtime};
+
+use self::directory::Directory;
 
 /// A failed request is retried for this long. A server then tries again with the writes that have arrived meanwhile.
 const RETRY_TIMEOUT: Duration = Duration::from_secs(10);
@@ -32,10 +35,15 @@ struct BucketCredentials {
     ca_file: Option<PathBuf>,
 }
 
+enum Backend {
+    Bucket(Arc<dyn object_store::ObjectStore>),
+    Directory(Directory),
+}
+
 /// An archive's store. Its calls block, and may be made from any thread.
 pub struct ArchiveStore {
     location: String,
-    store: Arc<dyn object_store::ObjectStore>,
+    backend: Backend,
     prefix: String,
     /// It is absent only during the drop.
     runtime: Option<Runtime>,
@@ -91,46 +99,46 @@ fn open_bucket(bucket: &str, path: &Path) -> anyhow::Result<Arc<dyn object_store
 
 impl ArchiveStore {
     /// Opens `location`, which is `s3://BUCKET[/PREFIX]` with the file `credentials`, or a directory. It sends no request.
-    /// With `may_create`, a missing directory is created for this user only.
+    /// With `may_create`, a directory may be unavailable now, and its first use creates it.
     pub fn open(location: &str, credentials: Option<&Path>, may_create: bool) -> anyhow::Result<Self> {
-        let (store, prefix): (Arc<dyn object_store::ObjectStore>, _) =
-            match (location.split_once("://"), credentials) {
-                (Some(("s3", rest)), Some(path)) => {
-                    let (bucket, prefix) = rest.split_once('/').unwrap_or((rest, ""));
-                    ensure!(!bucket.is_empty(), "{location} names no bucket");
-                    (
-                        open_bucket(bucket, path)
-                            .with_context(|| format!("cannot use {}", path.display()))?,
-                        prefix,
-                    )
+        let (backend, prefix) = match (location.split_once("://"), credentials) {
+            (Some(("s3", rest)), Some(path)) => {
+                let (bucket, prefix) = rest.split_once('/').unwrap_or((rest, ""));
+                ensure!(!bucket.is_empty(), "{location} names no bucket");
+                let store =
+                    open_bucket(bucket, path).with_context(|| format!("cannot use {}", path.display()))?;
+                (Backend::Bucket(store), prefix)
+            }
+            (Some(("s3", _)), None) => bail!("{location} needs --archive-credentials"),
+            (scheme, _) if scheme.is_some() || location.starts_with("s3:") => {
+                bail!("the archive {location} is neither s3://BUCKET/PREFIX nor a directory")
+            }
+            (_, Some(_)) => {
+                bail!("the archive {location} is a directory, and takes no --archive-credentials")
+            }
+            (_, None) => {
+                if !may_create {
+                    fs::read_dir(location).with_context(|| format!("cannot open the archive {location}"))?;
                 }
-                (Some(("s3", _)), None) => bail!("{location} needs --archive-credentials"),
-                (Some(_), _) => bail!("the archive {location} is neither s3://BUCKET/PREFIX nor a directory"),
-                (None, Some(_)) => {
-                    bail!("the archive {location} is a directory, and takes no --archive-credentials")
-                }
-                (None, None) => {
-                    let describe_error = || format!("cannot open the archive {location}");
-                    if may_create {
-                        DirBuilder::new()
-                            .recursive(true)
-                            .mode(0o700)
-                            .create(location)
-                            .with_context(describe_error)?;
-                    }
-                    (
-                        Arc::new(
-                            LocalFileSystem::new_with_prefix(location)
-                                .with_context(describe_error)?
-                                .with_fsync(true),
-                        ),
-                        "",
-                    )
-                }
-            };
+                (Backend::Directory(Directory::new(location.into())), "")
+            }
+        };
         let runtime =
             Builder::new_multi_thread().worker_threads(2).thread_name("object-store").enable_all().build()?;
-        Ok(Self { location: location.to_owned(), store, prefix: prefix.to_owned(), runtime: Some(runtime) })
+        Ok(Self { location: location.to_owned(), backend, prefix: prefix.to_owned(), runtime: Some(runtime) })
+    }
+
+    fn get_store(&self) -> ArchiveResult<Arc<dyn object_store::ObjectStore>> {
+        match &self.backend {
+            Backend::Bucket(store) => Ok(store.clone()),
+            Backend::Directory(directory) => {
+                directory.get_store().map_err(|error| self.convert_error(&error))
+            }
+        }
+    }
+
+    fn convert_error(&self, error: &dyn std::fmt::Display) -> ArchiveError {
+        ArchiveError::Store(format!("{}: {error}", self.location))
     }
 
     fn build_path(&self, name: &str) -> ObjectPath {
@@ -148,7 +156,7 @@ impl ArchiveStore {
             .expect("the store is open")
             .spawn(async move { sender.send(request.await).ok() });
         let result = receiver.recv().expect("the runtime outlives its requests");
-        result.map_err(|error| ArchiveError::Store(format!("{}: {error}", self.location)))
+        result.map_err(|error| self.convert_error(&error))
     }
 }
 
@@ -161,13 +169,14 @@ fn ignore_absence<T>(result: object_store::Result<T>) -> object_store::Result<Op
 
 impl ObjectStore for ArchiveStore {
     fn put_object(&self, name: &str, bytes: Vec<u8>) -> ArchiveResult<()> {
-        let (store, path) = (self.store.clone(), self.build_path(name));
+        let (store, path) = (self.get_store()?, self.build_path(name));
         self.run_request(async move { store.put(&path, bytes.into()).await.map(drop) })
     }
 
     fn get_objects(&self, names: &[String]) -> ArchiveResult<Vec<Option<Vec<u8>>>> {
+        let store = self.get_store()?;
         let read_object = |name: &String| {
-            let (store, path) = (self.store.clone(), self.build_path(name));
+            let (store, path) = (store.clone(), self.build_path(name));
             async move { ignore_absence(async { Ok(Vec::from(store.get(&path).await?.bytes().await?)) }.await) }
         };
         let reads: Vec<_> = names.iter().map(read_object).collect();
@@ -175,12 +184,23 @@ impl ObjectStore for ArchiveStore {
     }
 
     fn list_objects(&self, directory: &str, offset: &str) -> ArchiveResult<Vec<(String, u64)>> {
+        if let Backend::Directory(root) = &self.backend {
+            return root
+                .list_files(directory, offset)
+                .map_err(|error| self.convert_error(&format!("{directory}: {error}")));
+        }
         let (directory, offset) =
             (self.build_path(directory), self.build_path(&format!("{directory}/{offset}")));
-        let objects = self.store.list_with_offset(Some(&directory), &offset);
+        let objects = self.get_store()?.list_with_offset(Some(&directory), &offset);
         let objects =
             objects.map_ok(|object| (object.location.filename().unwrap_or_default().to_owned(), object.size));
         self.run_request(objects.try_collect())
+    }
+
+    fn read_modification_time(&self, name: &str) -> ArchiveResult<Option<WallTime>> {
+        let (store, path) = (self.get_store()?, self.build_path(name));
+        let object = self.run_request(async move { ignore_absence(store.head(&path).await) })?;
+        Ok(object.and_then(|object| object.last_modified.timestamp_millis().try_into().ok()))
     }
 
     fn delete_objects(&self, names: &[String]) -> ArchiveResult<()> {
@@ -188,7 +208,7 @@ impl ObjectStore for ArchiveStore {
             return Ok(());
         }
         let paths: Vec<_> = names.iter().map(|name| Ok(self.build_path(name))).collect();
-        let results = self.store.delete_stream(stream::iter(paths).boxed()).map(ignore_absence);
+        let results = self.get_store()?.delete_stream(stream::iter(paths).boxed()).map(ignore_absence);
         self.run_request(results.try_for_each(async |_| Ok(())))
     }
 }
@@ -196,6 +216,31 @@ impl ObjectStore for ArchiveStore {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn unavailable_directory_fails_only_its_requests() {
+        let directory = tempfile::tempdir().unwrap();
+        let (parent, location) = (directory.path().join("share"), directory.path().join("share/archive"));
+        fs::write(&parent, "").unwrap();
+        let store = ArchiveStore::open(location.to_str().unwrap(), None, true).unwrap();
+        assert!(store.put_object("log/1", vec![1]).is_err() && store.list_objects("log", "").is_err());
+        fs::remove_file(&parent).unwrap();
+        store.put_object("log/1", vec![1]).unwrap();
+        assert_eq!(store.list_objects("log", "").unwrap(), [("1".to_owned(), 1)]);
+        assert!(store.read_modification_time("log/1").unwrap().is_some());
+    }
+
+    #[test]
+    fn listing_fails_if_an_object_cannot_be_examined() {
+        let directory = tempfile::tempdir().unwrap();
+        let store = ArchiveStore::open(directory.path().to_str().unwrap(), None, false).unwrap();
+        for name in ["log/1", "log/3"] {
+            store.put_object(name, Vec::new()).unwrap();
+        }
+        std::os::unix::fs::symlink("2", directory.path().join("log/2")).unwrap();
+        assert!(store.list_objects("log", "").is_err());
+        assert_eq!(store.list_objects("log", "2").unwrap(), [("3".to_owned(), 0)]);
+    }
 
     #[test]
     fn bucket_without_both_keys_is_refused() {

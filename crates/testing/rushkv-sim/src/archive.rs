@@ -37,6 +37,7 @@ struct StoreState {
     progress_history: Vec<(String, Vec<u8>)>,
     random: Random,
     failure_percent: u64,
+    has_lost_objects: bool,
 }
 
 /// The store that all servers share.
@@ -53,6 +54,7 @@ impl SimulatedStore {
             progress_history: Vec::new(),
             random,
             failure_percent: 0,
+            has_lost_objects: false,
         }))
     }
 
@@ -65,6 +67,18 @@ impl SimulatedStore {
         let state = &mut *self.lock_state();
         state.objects.extend(state.late_writes.drain(..));
         state.failure_percent = failure_percent;
+    }
+
+    /// Returns the names that contain `pattern`.
+    pub fn list_names(&self, pattern: &str) -> Vec<String> {
+        self.lock_state().objects.keys().filter(|name| name.contains(pattern)).cloned().collect()
+    }
+
+    /// Removes the objects whose name contains `pattern`.
+    pub fn remove_objects(&self, pattern: &str) {
+        let mut state = self.lock_state();
+        state.objects.retain(|name, _| !name.contains(pattern));
+        state.has_lost_objects = true;
     }
 
     fn begin_call(&self) -> (MutexGuard<'_, StoreState>, ArchiveResult<()>) {
@@ -113,6 +127,12 @@ impl ObjectStore for SimulatedStore {
         result.map(|()| objects.collect())
     }
 
+    /// The store has no clock, so only those of the servers limit the pruning.
+    fn read_modification_time(&self, name: &str) -> ArchiveResult<Option<WallTime>> {
+        let (state, result) = self.begin_call();
+        result.map(|()| state.objects.contains_key(name).then_some(WallTime::MAX))
+    }
+
     fn delete_objects(&self, names: &[String]) -> ArchiveResult<()> {
         let (mut state, result) = self.begin_call();
         for name in names {
@@ -152,7 +172,7 @@ impl Simulation {
             self.cluster.get_servers().filter_map(|machine| self.cluster.get_replicator(machine));
         let cluster = replicators.find_map(|replicator| replicator.get_cluster()).expect("a server runs");
         let (store, directory) = (&*self.cluster.archive_store, PartitionDirectory { cluster, partition });
-        Ok((ArchiveProgress::read_cluster(store, cluster)?, PartitionListing::read_all(store, directory)?))
+        Ok((ArchiveProgress::read_cluster(store, cluster)?.0, PartitionListing::read_all(store, directory)?))
     }
 
     fn list_committed_writes(&self, partition: PartitionId) -> StorageResult<Vec<FeedWrite>> {
@@ -211,7 +231,7 @@ impl Simulation {
                 .ok()
                 .and_then(|mut clusters| clusters.pop_first())
                 .expect("the name is valid");
-            let progress = ArchiveProgress::read_cluster(&store, cluster).expect("the object is valid");
+            let progress = ArchiveProgress::read_cluster(&store, cluster).expect("the store works").0;
             for (partition, time, version) in progress.iter_marks() {
                 let next_entry = self
                     .oracles
@@ -233,11 +253,23 @@ impl Simulation {
         Ok(())
     }
 
-    /// Ends the faults of the store, waits until the archive has all writes, and checks restores.
+    /// Ends the faults of the store, and checks the archive. In some runs the store then loses objects, which must be replaced.
     pub fn finish_archive(&mut self, plan: &Plan) -> Result<(), Violation> {
         self.cluster.archive_store.set_failure_percent(0);
         self.check_progress_marks(plan)?;
         let mut random = Random::new(plan.seed);
+        self.check_archive(&mut random)?;
+        if random.draw_chance(1, 4) {
+            self.cluster
+                .archive_store
+                .remove_objects(["/log/", "/pages/", "/snapshots/", "/"][random.draw_below(4) as usize]);
+            self.check_archive(&mut random)?;
+        }
+        Ok(())
+    }
+
+    /// Waits until the archive has all writes, and checks restores.
+    fn check_archive(&mut self, random: &mut Random) -> Result<(), Violation> {
         let deadline = self.world.now + ARCHIVE_DEADLINE;
         for partition in self
             .cluster
@@ -256,6 +288,13 @@ impl Simulation {
             let ranges = loop {
                 let (progress, listing) =
                     self.read_archive(partition).map_err(|error| create_violation(error.to_string()))?;
+                if listing.has_incomplete_snapshot()
+                    && !self.cluster.archive_store.lock_state().has_lost_objects
+                {
+                    return Err(create_violation(
+                        "a server has deleted the page of a listed snapshot".to_owned(),
+                    ));
+                }
                 let is_complete = |chain: rushkv_archive::Chain| {
                     let cursor = chain.get_cursor();
                     cursor.entry.version >= last_version

@@ -66,8 +66,12 @@ impl Archive {
             (None, _) => bail!("{} has the clusters {clusters:?}; pass --source-cluster", options.archive),
         };
         ensure!(clusters.contains(&cluster), "{} has only the clusters {clusters:?}", options.archive);
-        let progress =
+        let (progress, errors) =
             ArchiveProgress::read_cluster(&store, cluster).context("cannot read the archive's progress")?;
+        for error in errors {
+            eprintln!("warning: {error}; the times that only this object dates are not restorable");
+        }
+        ensure!(progress.partition_count > 0, "{} has no intact progress object", options.archive);
         Ok(Self { store, cluster, progress })
     }
 

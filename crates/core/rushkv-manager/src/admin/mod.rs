@@ -1,5 +1,6 @@
 //! Administrative requests: their JSON types, and how managers answer them.
 
+mod archive;
 mod forced_recovery;
 mod health;
 mod leaderless;

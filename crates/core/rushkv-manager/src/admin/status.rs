@@ -6,6 +6,7 @@ use rushkv_placement::{Move, Plan};
 use rushkv_types::retention::RetentionPolicy;
 use rushkv_types::{Address, EntryId, PartitionId, REPLICA_COUNT, StoreId, StoreState};
 
+use super::archive::list_archive_warnings;
 use super::health::add_health;
 use super::managers::is_group_complete;
 use super::progress::PROGRESS_TIMEOUT;
@@ -51,6 +52,7 @@ pub fn build_status(
     warnings.extend(list_space_warnings(view));
     warnings.extend(describe_expiring_certificates(view));
     warnings.extend(describe_overload(view));
+    warnings.extend(list_archive_warnings(view));
     let initial_manager_count = state.initial_size.manager_count;
     if managers.len() < initial_manager_count as usize {
         warnings.push(format!(

@@ -300,6 +300,9 @@ impl Replicator {
         if details != ServerDetails::default() {
             heartbeat.extensions.set(&details);
         }
+        if has_report && let Some(report) = &self.context.health.archive_report {
+            heartbeat.extensions.set(report);
+        }
         usage.inspect(|usage| heartbeat.extensions.set(usage));
         self.report_kept_replicas(&mut heartbeat);
         if has_report && self.context.health.pending_return_count > 0 {

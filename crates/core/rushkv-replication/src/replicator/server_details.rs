@@ -1,7 +1,7 @@
 //! Collects what the managers need only for the operator.
 
 use rushkv_types::Duration;
-use rushkv_types::server_details::{CERTIFICATE_WARNING_SECONDS, ServerDetails};
+use rushkv_types::server_details::{ArchiveReport, CERTIFICATE_WARNING_SECONDS, ServerDetails};
 
 use super::Replicator;
 use crate::cluster::manager_link::compute_rate;
@@ -19,6 +19,11 @@ impl Replicator {
             self.context.manager.request_report();
             self.context.manager.request_contact();
         }
+    }
+
+    /// Sets what the next heartbeats say about the continuous backup.
+    pub fn set_archive_report(&mut self, report: Option<ArchiveReport>) {
+        self.context.health.archive_report = report;
     }
 
     /// Records that `count` requests of `user` have been shed under overload.

@@ -2,20 +2,25 @@
 //!
 //! A *round* of a partition confirms that this server is its primary, and then uploads what has committed. That proves the
 //! archive complete up to the start of the round. No failure of the store can delay a request.
+//!
+//! A *check* verifies against a listing that the store still has the chain of a partition. Otherwise the primary starts over as after
+//! a promotion: it continues what is intact from its retained log, or takes a new snapshot.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use rushkv_archive::{
     ArchiveError, ArchiveProgress, ArchiveResult, Chain, Generation, LogName, ObjectStore,
-    PartitionDirectory, PartitionListing, SnapshotName, SnapshotUpload, prune_partition, upload_log,
+    PartitionDirectory, PartitionListing, SnapshotName, SnapshotUpload, list_servers, read_store_time,
+    upload_log,
 };
 use rushkv_replication::{Arrival, LogProgress, Replicator};
 use rushkv_types::driver::{Host, JobLane};
 use rushkv_types::retention::{ArchivePolicy, LogCursor, LogGap};
 use rushkv_types::storage::{Engine, SnapshotId, StorageError, StorageResult};
-use rushkv_types::{Duration, Instant, PartitionId, ReplicaId, Version, WallTime};
+use rushkv_types::{ClusterId, Duration, Instant, PartitionId, ReplicaId, StoreId, Version, WallTime};
 
+use super::archive_health::ArchiveHealth;
 use super::tuning::archive as tuning;
 
 /// The state of the uploads of one server.
@@ -37,12 +42,14 @@ pub(crate) struct Archiver {
     idle_snapshots: Vec<(Owner, Box<SnapshotUpload>)>,
     snapshot_count: usize,
     next_page_at: Instant,
-    is_pruning: bool,
+    is_checking: bool,
     progress: ArchiveProgress,
     /// When `progress` is uploaded next. It is [`Instant::NEVER`] during an upload.
     next_progress_at: Instant,
     has_new_progress: bool,
-    has_stored_progress: bool,
+    /// What the last successful upload has stored.
+    stored_progress: Option<Arc<ArchiveProgress>>,
+    health: ArchiveHealth,
     next_warning_at: Instant,
     pub gap_count: u64,
 }
@@ -84,8 +91,13 @@ struct PartitionArchive {
     has_finished_round: bool,
     /// [`Instant::NEVER`] while a snapshot is in progress.
     next_snapshot_at: Instant,
+    next_check_at: Instant,
     next_prune_at: Instant,
-    /// The start of the last round that is restorable, or else the promotion.
+    /// The highest sequence of the generations that this primary has seen.
+    max_sequence: u64,
+    /// A check has failed during this promotion.
+    has_failed_check: bool,
+    /// The start of the last round that is restorable, or else the last time at which this server reached the store.
     archived_at: Instant,
 }
 
@@ -93,13 +105,21 @@ struct PartitionArchive {
 pub(crate) struct ArchiveCompletion(Outcome);
 
 enum Outcome {
-    Listed(Owner, ArchiveResult<Option<Chain>>),
+    Listed(Owner, ArchiveResult<PartitionListing>),
     LogUploaded(Owner, ArchiveResult<Result<LogName, LogGap>>),
     SnapshotOpened(Owner, ReplicaId, StorageResult<(SnapshotId, WallTime)>),
     PageUploaded(Owner, Box<SnapshotUpload>, ArchiveResult<(usize, Option<SnapshotName>)>),
     SnapshotClosed,
-    Pruned(ArchiveResult<()>),
-    ProgressUploaded(ArchiveResult<ArchiveProgress>),
+    /// Has the end of the chain, unless that is broken.
+    Checked(Owner, ArchiveResult<Option<LogCursor>>),
+    ProgressUploaded(Instant, ArchiveResult<UploadedProgress>),
+}
+
+struct UploadedProgress {
+    progress: ArchiveProgress,
+    /// The store had the previous upload.
+    is_expected: bool,
+    servers: Option<BTreeSet<StoreId>>,
 }
 
 /// What the archiver needs of its server.
@@ -112,13 +132,25 @@ pub(crate) struct Scope<'a> {
 impl Scope<'_> {
     fn get_directory(&self, partition: PartitionId) -> PartitionDirectory {
         PartitionDirectory {
-            cluster: self.replicator.get_cluster().expect("a primary has a cluster"),
+            cluster: self.replicator.get_cluster().expect("the server has joined a cluster"),
             partition,
         }
     }
 
+    fn get_server(&self) -> (ClusterId, StoreId) {
+        (self.get_directory(PartitionId::FIRST).cluster, self.replicator.get_member().store)
+    }
+
     fn get_earliest_time(&self) -> WallTime {
         self.replicator.get_wall_clock().get_earliest_time(self.now)
+    }
+
+    /// Returns whether the log of `partition` may continue `cursor`.
+    fn can_continue(&self, partition: PartitionId, cursor: LogCursor) -> bool {
+        !matches!(
+            self.replicator.locate_cursor(partition, cursor),
+            LogProgress::Ahead | LogProgress::Diverged
+        )
     }
 
     fn submit_job(&mut self, lane: JobLane, job: impl FnOnce(&dyn Engine) -> Outcome + Send + 'static) {
@@ -147,9 +179,11 @@ impl Upload {
 impl PartitionArchive {
     /// Continues with a generation that starts at the applied entry, which no later snapshot precedes.
     fn start_generation(&mut self, scope: &Scope<'_>, partition: PartitionId) {
-        let sequence = self.upload.as_ref().map_or(0, |upload| upload.generation.sequence) + 1;
-        let generation =
-            Generation { sequence, epoch: scope.replicator.get_commit_cursor(partition).entry.epoch };
+        self.max_sequence += 1;
+        let generation = Generation {
+            sequence: self.max_sequence,
+            epoch: scope.replicator.get_commit_cursor(partition).entry.epoch,
+        };
         let cursor = scope.replicator.get_applied_cursor(partition);
         self.upload = Some(Upload {
             generation,
@@ -164,12 +198,6 @@ impl PartitionArchive {
     /// Returns the generation, if a round has shown that this log continues it.
     fn find_continued_generation(&self) -> Option<Generation> {
         self.upload.as_ref().filter(|upload| upload.is_verified).map(|upload| upload.generation)
-    }
-
-    fn handle_gap(&mut self, scope: &mut Scope<'_>, partition: PartitionId, gap: LogGap) {
-        tracing::warn!(partition = partition.0, "the archive has a gap until the next snapshot: {gap}");
-        scope.host.count_event("server_archive_gap");
-        self.start_generation(scope, partition);
     }
 }
 
@@ -187,11 +215,12 @@ impl Archiver {
             idle_snapshots: Vec::new(),
             snapshot_count: 0,
             next_page_at: Instant::ZERO,
-            is_pruning: false,
+            is_checking: false,
             progress: ArchiveProgress::default(),
             next_progress_at: Instant::ZERO,
             has_new_progress: false,
-            has_stored_progress: false,
+            stored_progress: None,
+            health: ArchiveHealth::new(Instant::ZERO),
             next_warning_at: Instant::ZERO,
             gap_count: 0,
         }
@@ -206,6 +235,7 @@ impl Archiver {
     ) {
         if std::mem::replace(&mut self.policy, policy).is_some() != policy.is_some() {
             self.partitions.clear();
+            self.health = ArchiveHealth::new(now);
             promoted.for_each(|partition| self.record_role(partition, true, now));
             self.next_tick_at = now;
         }
@@ -224,8 +254,12 @@ impl Archiver {
                 has_job: false,
                 has_finished_round: false,
                 next_snapshot_at: now,
+                next_check_at: now,
                 next_prune_at: now,
-                archived_at: now,
+                max_sequence: 0,
+                has_failed_check: false,
+                // A store that fails here has probably failed for the predecessor too.
+                archived_at: self.health.reached_at,
             };
             self.partitions.insert(partition, archive);
         }
@@ -233,7 +267,11 @@ impl Archiver {
 
     /// Returns the age of the oldest write that may not be restorable.
     pub fn compute_lag(&self, now: Instant) -> Duration {
-        self.partitions.values().map(|archive| now - archive.archived_at).max().unwrap_or_default()
+        self.partitions
+            .values()
+            .map(|archive| now - archive.archived_at.min(self.health.reached_at))
+            .max()
+            .unwrap_or_default()
     }
 
     /// Starts the jobs that are due, and returns the time of the next call.
@@ -247,6 +285,11 @@ impl Archiver {
 
     fn run_tick(&mut self, scope: &mut Scope<'_>) {
         self.next_tick_at = Instant::NEVER;
+        let lag = self.compute_lag(scope.now);
+        let build_report = |policy: ArchivePolicy| {
+            self.health.build_report(scope.now, lag, Duration::from_millis(policy.interval_ms))
+        };
+        scope.replicator.set_archive_report(self.policy.and_then(build_report));
         let Some(policy) = self.policy else {
             return self
                 .idle_snapshots
@@ -278,19 +321,77 @@ impl Archiver {
             self.advance_round(scope, &store, partition, interval);
         }
         self.advance_snapshots(scope, &store, policy);
-        self.start_pruning(scope, &store, policy);
-        if self.has_new_progress && scope.now >= self.next_progress_at {
-            (self.has_new_progress, self.next_progress_at) = (false, Instant::NEVER);
-            self.progress.partition_count = scope.replicator.get_map().get_partition_count();
-            let min_time = scope.get_earliest_time().saturating_sub(policy.retention_ms);
-            self.progress.merge_marks(ArchiveProgress::default(), min_time);
-            let server =
-                (scope.get_directory(PartitionId::FIRST).cluster, scope.replicator.get_member().store);
-            let (mut progress, is_first) = (self.progress.clone(), !self.has_stored_progress);
-            scope.submit_job(JobLane::Archive, move |_| {
-                Outcome::ProgressUploaded(progress.upload_marks(&*store, server, is_first).map(|()| progress))
-            });
+        self.start_check(scope, &store, policy);
+        // A server without partitions uploads too, so that it knows the state of the store when it is promoted.
+        if scope.now >= self.next_progress_at
+            && scope.replicator.get_cluster().is_some()
+            && (self.has_new_progress || scope.now >= self.health.reached_at + interval)
+        {
+            self.upload_progress(scope, store, policy);
         }
+    }
+
+    fn upload_progress(&mut self, scope: &mut Scope<'_>, store: Arc<dyn ObjectStore>, policy: ArchivePolicy) {
+        (self.has_new_progress, self.next_progress_at) = (false, Instant::NEVER);
+        self.progress.partition_count = scope.replicator.get_map().get_partition_count();
+        let min_time = scope.get_earliest_time().saturating_sub(policy.retention_ms);
+        self.progress.merge_marks(ArchiveProgress::default(), min_time);
+        let (server, now, is_shared) = (scope.get_server(), scope.now, self.health.is_shared);
+        let (mut progress, expected) = (self.progress.clone(), self.stored_progress.clone());
+        let upload = move || {
+            let is_expected = progress.upload_marks(&*store, server, expected.as_deref())?;
+            let servers =
+                (!is_expected || !is_shared).then(|| list_servers(&*store, server.0)).transpose()?;
+            Ok(UploadedProgress { progress, is_expected, servers })
+        };
+        scope.submit_job(JobLane::Archive, move |_| Outcome::ProgressUploaded(now, upload()));
+    }
+
+    fn finish_progress(&mut self, scope: &Scope<'_>, started_at: Instant, uploaded: UploadedProgress) {
+        self.health.record_upload(started_at, uploaded.servers, scope.replicator.get_map());
+        if !uploaded.is_expected {
+            self.progress.merge_marks(uploaded.progress.clone(), 0);
+            // The store may have been emptied, or mounted over another.
+            self.partitions.values_mut().for_each(|archive| archive.next_check_at = scope.now);
+        }
+        self.stored_progress = Some(Arc::new(uploaded.progress));
+    }
+
+    /// Starts a new generation, because the promoted `partition` cannot continue one.
+    fn handle_gap(&mut self, scope: &mut Scope<'_>, partition: PartitionId, cause: &dyn std::fmt::Display) {
+        tracing::warn!(partition = partition.0, "the archive has a gap until the next snapshot: {cause}");
+        scope.host.count_event("server_archive_gap");
+        self.gap_count += 1;
+        self.health.record_gap(scope.now);
+        self.partitions
+            .get_mut(&partition)
+            .expect("the partition is promoted")
+            .start_generation(scope, partition);
+    }
+
+    /// Continues the chain in `listing` that has most of this log. A deposed primary may have started a later one.
+    fn adopt_listing(&mut self, scope: &mut Scope<'_>, partition: PartitionId, listing: &PartitionListing) {
+        let archive = self.partitions.get_mut(&partition).expect("the partition is promoted");
+        archive.max_sequence = archive.max_sequence.max(listing.get_max_sequence());
+        let rank_chain = |chain: &Chain| {
+            (scope.can_continue(partition, chain.get_cursor()), chain.get_cursor().entry.version)
+        };
+        let Some(chain) = listing.list_last_chains().into_iter().max_by_key(rank_chain) else {
+            archive.archived_at = self.health.enabled_at;
+            return if archive.has_failed_check || listing.has_incomplete_snapshot() {
+                self.handle_gap(scope, partition, &"the store has lost its snapshots")
+            } else {
+                archive.start_generation(scope, partition)
+            };
+        };
+        archive.upload = Some(Upload {
+            generation: chain.snapshot.generation,
+            cursor: chain.get_cursor(),
+            snapshot: Some(chain.snapshot),
+            log_bytes: chain.logs.iter().map(|log| log.byte_count).sum(),
+            log_count: chain.logs.len(),
+            is_verified: false,
+        });
     }
 
     fn advance_round(
@@ -309,7 +410,7 @@ impl Archiver {
         let Some(upload) = &mut archive.upload else {
             (archive.has_job, self.job_count) = (true, self.job_count + 1);
             return scope.submit_job(JobLane::Archive, move |_| {
-                Outcome::Listed(owner, PartitionListing::read_last_chain(&*store, directory))
+                Outcome::Listed(owner, PartitionListing::read_recent(&*store, directory, None))
             });
         };
         let round = archive.round.get_or_insert_with(|| Round {
@@ -326,8 +427,7 @@ impl Archiver {
         match scope.replicator.locate_cursor(partition, cursor) {
             // The listing precedes the confirmation, so no successor has written it.
             LogProgress::Ahead | LogProgress::Diverged => {
-                self.gap_count += 1;
-                archive.handle_gap(scope, partition, LogGap::Diverged)
+                self.handle_gap(scope, partition, &LogGap::Diverged)
             }
             _ if cursor.entry.version < target_version => {
                 let log = scope.replicator.open_retained_log(partition, Some(cursor));
@@ -343,7 +443,7 @@ impl Archiver {
             _ => {
                 self.progress.record_mark(partition, generation, round.time, cursor.entry.version);
                 (self.has_new_progress, upload.is_verified) = (true, true);
-                if upload.snapshot.is_some() {
+                if upload.snapshot.is_some() && self.health.is_shared {
                     archive.archived_at = round.arrival.time;
                 }
                 // The first round is shortened, so that the partitions of one server do not upload at the same moment.
@@ -433,22 +533,72 @@ impl Archiver {
         }
     }
 
-    fn start_pruning(&mut self, scope: &mut Scope<'_>, store: &Arc<dyn ObjectStore>, policy: ArchivePolicy) {
-        let find_generation = |archive: &PartitionArchive| {
-            Some(archive.upload.as_ref()?.snapshot?.generation).filter(|_| scope.now >= archive.next_prune_at)
-        };
-        if !self.is_pruning
-            && let Some((generation, partition, archive)) = (self.partitions.iter_mut())
-                .find_map(|(&partition, archive)| Some((find_generation(archive)?, partition, archive)))
-        {
-            let interval = Duration::from_millis(policy.retention_ms / tuning::PRUNES_PER_RETENTION);
-            (archive.next_prune_at, self.is_pruning) = (scope.now + interval, true);
-            let (store, directory, now) =
-                (store.clone(), scope.get_directory(partition), scope.get_earliest_time());
-            scope.submit_job(JobLane::Archive, move |_| {
-                Outcome::Pruned(prune_partition(&*store, (directory, generation), now, policy.retention_ms))
-            });
+    /// Starts the check that is due first. If that finds the chain intact, it may also prune the partition.
+    fn start_check(&mut self, scope: &mut Scope<'_>, store: &Arc<dyn ObjectStore>, policy: ArchivePolicy) {
+        if self.is_checking || self.stored_progress.is_none() {
+            return;
         }
+        let candidates = self.partitions.iter_mut().filter_map(|(&partition, archive)| {
+            let upload =
+                archive.upload.as_ref().filter(|upload| upload.is_verified && upload.snapshot.is_some())?;
+            let (due_at, end) =
+                (archive.next_check_at.min(archive.next_prune_at), (upload.generation, upload.cursor));
+            (due_at <= scope.now).then_some((due_at, partition, end, archive))
+        });
+        let Some((_, partition, (generation, cursor), archive)) =
+            candidates.min_by_key(|candidate| candidate.0)
+        else {
+            return;
+        };
+        let interval = Duration::from_millis(policy.interval_ms) * tuning::ROUNDS_PER_CHECK;
+        (archive.next_check_at, self.is_checking) =
+            (scope.now + interval.max(tuning::MIN_CHECK_INTERVAL), true);
+        let should_prune = scope.now >= archive.next_prune_at;
+        if should_prune {
+            archive.next_prune_at =
+                scope.now + Duration::from_millis(policy.retention_ms / tuning::PRUNES_PER_RETENTION);
+        }
+        let (owner, store) = (Owner { partition, promotion: archive.promotion }, store.clone());
+        let (directory, server, now) =
+            (scope.get_directory(partition), scope.get_server(), scope.get_earliest_time());
+        let check = move || {
+            let listing = if should_prune {
+                PartitionListing::read_all(&*store, directory)?
+            } else {
+                PartitionListing::read_recent(&*store, directory, Some(generation))?
+            };
+            let chain =
+                listing.list_last_chains().into_iter().find(|chain| chain.snapshot.generation == generation);
+            let end =
+                chain.map(|chain| chain.get_cursor()).filter(|end| end.entry.version >= cursor.entry.version);
+            if should_prune && end.is_some() {
+                // The clocks of all servers can be ahead after a boot, and a deletion is final.
+                let now = now.min(read_store_time(&*store, server)?);
+                listing.prune_objects(&*store, generation, now, policy.retention_ms)?;
+            }
+            Ok(end)
+        };
+        scope.submit_job(JobLane::Archive, move |_| Outcome::Checked(owner, check()));
+    }
+
+    /// Starts over unless the chain has an `end` that belongs to this log.
+    fn finish_check(&mut self, scope: &mut Scope<'_>, owner: Owner, end: Option<LogCursor>) {
+        let partition = owner.partition;
+        let Some(&mut PartitionArchive { max_sequence, archived_at, .. }) = self.find_archive(owner) else {
+            return;
+        };
+        if end.is_some_and(|end| scope.can_continue(partition, end)) {
+            return;
+        }
+        tracing::warn!(
+            partition = partition.0,
+            "the archive has lost objects, or has those of another primary"
+        );
+        scope.host.count_event("server_archive_check_failed");
+        self.record_role(partition, true, scope.now);
+        let archive = self.partitions.get_mut(&partition).expect("the partition is promoted");
+        (archive.max_sequence, archive.archived_at, archive.has_failed_check) =
+            (max_sequence, archived_at, true);
     }
 
     fn find_archive(&mut self, Owner { partition, promotion }: Owner) -> Option<&mut PartitionArchive> {
@@ -457,6 +607,7 @@ impl Archiver {
 
     fn report_error(&mut self, scope: &mut Scope<'_>, error: &ArchiveError) {
         scope.host.count_event("server_archive_error");
+        self.health.record_error(scope.now, error.to_string());
         match error {
             // The tables of a corrupt value are intact, so a restart would change nothing.
             ArchiveError::Storage(error) if !matches!(error, StorageError::Corrupt(_)) => {
@@ -494,33 +645,18 @@ impl Archiver {
     ) {
         self.next_tick_at = self.next_tick_at.min(scope.now + tuning::COMPLETION_DELAY);
         match outcome {
-            Outcome::Listed(owner, result) => match self.finish_round_job(scope, owner, result) {
-                Some((archive, Some(chain))) => {
-                    let (log_bytes, log_count) =
-                        (chain.logs.iter().map(|log| log.byte_count).sum(), chain.logs.len());
-                    let (generation, cursor) = (chain.snapshot.generation, chain.get_cursor());
-                    archive.upload = Some(Upload {
-                        generation,
-                        cursor,
-                        snapshot: Some(chain.snapshot),
-                        log_bytes,
-                        log_count,
-                        is_verified: false,
-                    });
+            Outcome::Listed(owner, result) => {
+                if let Some((_, listing)) = self.finish_round_job(scope, owner, result) {
+                    self.adopt_listing(scope, owner.partition, &listing)
                 }
-                Some((archive, None)) => archive.start_generation(scope, owner.partition),
-                None => {}
-            },
+            }
             Outcome::LogUploaded(owner, result) => match self.finish_round_job(scope, owner, result) {
                 Some((PartitionArchive { upload: Some(upload), .. }, Ok(name))) => {
                     upload.cursor = name.cursor;
                     (upload.log_bytes, upload.log_count) =
                         (upload.log_bytes + name.byte_count, upload.log_count + 1);
                 }
-                Some((archive, Err(gap))) => {
-                    archive.handle_gap(scope, owner.partition, gap);
-                    self.gap_count += 1;
-                }
+                Some((_, Err(gap))) => self.handle_gap(scope, owner.partition, &gap),
                 _ => {}
             },
             Outcome::SnapshotOpened(owner, replica, Ok(opened)) => {
@@ -532,20 +668,19 @@ impl Archiver {
             }
             Outcome::PageUploaded(owner, upload, result) => self.finish_page(scope, owner, upload, result),
             Outcome::SnapshotClosed => self.snapshot_count -= 1,
-            Outcome::Pruned(result) => {
-                self.is_pruning = false;
-                result.unwrap_or_else(|error| self.report_error(scope, &error));
+            Outcome::Checked(owner, result) => {
+                self.is_checking = false;
+                match result {
+                    Ok(end) => self.finish_check(scope, owner, end),
+                    Err(error) => self.report_error(scope, &error),
+                }
             }
-            Outcome::ProgressUploaded(result) => {
+            Outcome::ProgressUploaded(started_at, result) => {
                 let interval_ms = self.policy.map_or(0, |policy| policy.interval_ms);
                 self.next_progress_at =
                     scope.now + Duration::from_millis(interval_ms / tuning::PROGRESS_UPLOADS_PER_ROUND);
                 match result {
-                    Ok(_) if self.has_stored_progress => {}
-                    Ok(progress) => {
-                        self.progress.merge_marks(progress, 0);
-                        self.has_stored_progress = true;
-                    }
+                    Ok(uploaded) => self.finish_progress(scope, started_at, uploaded),
                     Err(error) => {
                         self.has_new_progress = true;
                         self.report_error(scope, &error)

@@ -1,5 +1,6 @@
 //! The readers of the retained log, and the events of the server that they share.
 
+mod archive_health;
 pub(crate) mod archiver;
 pub(crate) mod feed;
 pub(crate) mod transfer;

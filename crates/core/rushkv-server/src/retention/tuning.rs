@@ -40,6 +40,13 @@ pub(super) mod archive {
     pub const MIN_SNAPSHOT_LOG_BYTES: u64 = 16 << 20;
     pub const MAX_SNAPSHOT_LOG_COUNT: usize = 10_000;
     pub const PRUNES_PER_RETENTION: u64 = 16;
+    /// A primary compares its chain with a listing of the store after this many intervals, but at most this often.
+    pub const ROUNDS_PER_CHECK: u32 = 30;
+    pub const MIN_CHECK_INTERVAL: Duration = Duration::from_secs(10);
+    /// The status reports a lag that exceeds two intervals by this much, and a gap for this long.
+    pub const REPORTED_LAG_MARGIN: Duration = Duration::from_secs(10);
+    pub const GAP_REPORT_DURATION: Duration = Duration::from_secs(3_600);
+    pub const MAX_ERROR_BYTES: usize = 400;
     pub const PROGRESS_UPLOADS_PER_ROUND: u64 = 5;
     pub const TICK_INTERVAL: Duration = Duration::from_millis(100);
     /// The completions of this much time share one pass over the partitions.

@@ -4,6 +4,7 @@
 //! A script steers a simulated cluster into one situation, and asserts that the situation arose. All oracles run
 //! throughout, and each script ends with the availability, convergence and history checks of a swarm run.
 
+mod archive;
 mod backup_reads;
 mod blocking;
 mod catch_up;

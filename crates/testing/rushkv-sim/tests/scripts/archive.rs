@@ -1,0 +1,94 @@
+//! An archive whose store fails or loses objects.
+
+use rushkv_archive::{KeySelection, ObjectStore};
+use rushkv_types::PartitionId;
+use rushkv_types::retention::ArchivePolicy;
+
+use crate::harness::{POWER_LOSS, Script, run_adjusted_script};
+use crate::status_advice::fetch_status;
+
+/// Runs `steps` once the archive has a snapshot with pages, and a log after it.
+fn run_archive_script(steps: impl Fn(&mut Script)) {
+    run_adjusted_script(
+        |plan| plan.tuning.checkpoint_interval_ms = 100,
+        |script| {
+            script.simulation.enable_retention(u64::MAX).unwrap();
+            script.run_load(500);
+            let policy = ArchivePolicy { retention_ms: 3_600_000, interval_ms: 200 };
+            script.simulation.enable_archive(policy).unwrap();
+            script.wait_for_probe("server_archive_snapshot_written");
+            script.run_load(1_000);
+            script.wait_until(is_restorable);
+            steps(script)
+        },
+    );
+}
+
+/// Returns whether the store has all objects for a restore to its end.
+fn is_restorable(script: &Script) -> bool {
+    let (progress, listing) = script.simulation.read_archive(PartitionId::FIRST).unwrap();
+    let store = &*script.simulation.cluster.archive_store;
+    let plan = listing.plan_restore(&progress, None).ok().flatten();
+    plan.is_some_and(|plan| plan.verify_objects(store, &KeySelection::All).is_ok())
+}
+
+fn fetch_archive_warnings(script: &mut Script) -> Vec<String> {
+    fetch_status(script).warnings.into_iter().filter(|warning| warning.starts_with("the archive")).collect()
+}
+
+#[test]
+fn idle_primary_replaces_the_objects_that_the_store_has_lost() {
+    // The retained log still has the writes of the log objects.
+    for (pattern, has_gap) in [("/log/", false), ("/pages/", true), ("/snapshots/", true), ("/", true)] {
+        run_archive_script(|script| {
+            script.simulation.cluster.archive_store.remove_objects(pattern);
+            assert!(!is_restorable(script), "{pattern}");
+            script.run_for(15_000);
+            assert!(is_restorable(script), "{pattern}");
+            let warnings = fetch_archive_warnings(script);
+            assert_eq!(
+                warnings.iter().any(|text| text.contains("has had a gap")),
+                has_gap,
+                "{pattern}: {warnings:?}"
+            );
+        });
+    }
+}
+
+#[test]
+fn failing_store_is_reported_with_its_lag_across_a_change_of_primary() {
+    run_archive_script(|script| {
+        script.simulation.cluster.archive_store.set_failure_percent(100);
+        script.run_for(15_000);
+        let primary = script.get_primary();
+        script.inject_fault(&[primary], POWER_LOSS, 6_000);
+        script.wait_until(|script| script.get_primary() != primary && script.is_serving());
+        let server = script.simulation.cluster.get_server(script.get_primary()).unwrap();
+        assert!(server.get_statistics().archive_lag_seconds >= 15);
+        let warnings = fetch_archive_warnings(script);
+        assert!(
+            matches!(&warnings[..], [text] if text.contains("the simulated store has failed")),
+            "{warnings:?}"
+        );
+        script.simulation.cluster.archive_store.set_failure_percent(0);
+        script.run_for(15_000);
+        assert_eq!(fetch_archive_warnings(script), [""; 0]);
+    });
+}
+
+#[test]
+fn new_primary_continues_the_live_generation_instead_of_an_abandoned_later_one() {
+    run_archive_script(|script| {
+        let store = script.simulation.cluster.archive_store.clone();
+        // A deposed primary has finished an empty snapshot, which no log continues.
+        let name = store.list_names("/snapshots/").pop().unwrap();
+        let mut fields: Vec<_> = name.split('-').collect();
+        let first_field = format!("{}2", fields[0].strip_suffix('1').unwrap());
+        (fields[0], fields[8]) = (&first_field, "0");
+        store.put_object(&fields.join("-"), Vec::new()).unwrap();
+        script.inject_fault(&[script.get_primary()], POWER_LOSS, 2_000);
+        script.run_load(4_000);
+        assert_eq!(store.list_names("/log/0000000002"), [""; 0]);
+        assert_eq!(script.count_probe("server_archive_gap"), 0);
+    });
+}
