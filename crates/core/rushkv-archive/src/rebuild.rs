@@ -121,7 +121,8 @@ impl PartitionListing {
             let max_version = pair.iter().map(|chain| chain.get_cursor().entry.version).min()?;
             Some(pair.map(|chain| self.build_plan(chain, time, max_version)))
         };
-        self.select_chains(progress, plan.time).into_values().filter_map(plan_pair).collect()
+        let chains = self.select_chains(progress, plan.time).into_values();
+        chains.filter(|chain| chain.snapshot.generation != generation).filter_map(plan_pair).collect()
     }
 
     /// Forgets the objects of `generation`.

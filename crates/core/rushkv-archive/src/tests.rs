@@ -152,3 +152,23 @@ fn damaged_progress_object_is_skipped() {
     let (stored, errors) = ArchiveProgress::read_cluster(&store, DIRECTORY.cluster).unwrap();
     assert_eq!((stored, errors.len()), (progress, 1));
 }
+
+#[test]
+fn time_that_two_generations_cover_has_the_first_and_an_overlap() {
+    let (store, progress) = (MemoryStore::default(), ArchiveProgress::default());
+    store.add_snapshot(1, 1);
+    store.add_log(1, 1, 9);
+    store.add_snapshot(2, 3);
+    store.add_log(2, 3, 6);
+    let listing = store.read_listing();
+    for (day, expected) in
+        [(Some(2), vec![]), (Some(4), vec![[1, 2]]), (Some(7), vec![]), (None, vec![[1, 2]])]
+    {
+        let plan = listing.plan_restore(&progress, day.map(|day| day * DAY_MS)).unwrap().unwrap();
+        assert_eq!(plan.get_end().generation, build_generation(1));
+        let overlaps = listing.list_overlaps(&progress, &plan).into_iter();
+        let sequences: Vec<_> =
+            overlaps.map(|pair| pair.map(|plan| plan.get_end().generation.sequence)).collect();
+        assert_eq!(sequences, expected, "{day:?}");
+    }
+}

@@ -263,6 +263,9 @@ impl Simulation {
             self.cluster
                 .archive_store
                 .remove_objects(["/log/", "/pages/", "/snapshots/", "/"][random.draw_below(4) as usize]);
+            let interval = plan.archive.map_or(0, |archive| archive.policy.interval_ms) * MILLISECOND;
+            // Each primary checks its chains after 30 intervals, and at most every 10 s.
+            self.run_until(self.world.now + (30 * interval).max(10 * SECOND) + 3 * SECOND)?;
             self.check_archive(&mut random)?;
         }
         Ok(())

@@ -157,6 +157,9 @@ fn format_status(
 
 fn format_summary(summary: &RestoreSummary) -> String {
     let RestoreSummary {
+        cluster,
+        selection,
+        key_names,
         source_cluster,
         partition_count,
         resumed_count,
@@ -164,20 +167,28 @@ fn format_summary(summary: &RestoreSummary) -> String {
         restored_key_count,
         ..
     } = summary;
-    let (verb, advice) = if summary.is_applied {
-        ("replaced", "")
-    } else {
-        ("would replace", "\nnothing was changed; add --apply")
-    };
-    let resumption = match resumed_count {
-        0 => String::new(),
-        _ => format!(
-            "\nan interrupted run had completed {resumed_count} of these partitions, whose keys are not counted"
+    let verb = if summary.is_applied { "replaced" } else { "would replace" };
+    let mut lines = vec![
+        format!(
+            "{verb} {replaced_key_count} keys by the {restored_key_count} keys that {partition_count} partitions of cluster \
+             {source_cluster} had at {}",
+            format_instant(summary.time_ms)
         ),
-    };
-    format!(
-        "{verb} {replaced_key_count} keys by the {restored_key_count} keys that {partition_count} partitions of cluster \
-         {source_cluster} had at {}{resumption}{advice}",
-        format_instant(summary.time_ms)
-    )
+        format!("target: {selection} in cluster {cluster}"),
+    ];
+    lines.extend((!key_names.is_empty()).then(|| format!("first keys: {}", key_names.join(" "))));
+    lines.extend(summary.is_resumed.then(|| {
+        format!(
+            "an interrupted run had fixed this time, and had completed {resumed_count} of these partitions, whose keys are not counted"
+        )
+    }));
+    if replaced_key_count + restored_key_count == 0 && !summary.is_resumed {
+        lines.push(
+            "no key matches, now or at that time; the selection is case-sensitive, and is no pattern"
+                .to_owned(),
+        );
+    } else if !summary.is_applied {
+        lines.push("nothing was changed; add --apply".to_owned());
+    }
+    lines.join("\n")
 }

@@ -8,6 +8,7 @@ use rushkv_cli_support::size::format_bytes;
 use rushkv_manager::admin::{ClusterStatus, PartitionHealth, PartitionStatus, ServerStatus};
 use rushkv_types::{PartitionId, WallTime};
 
+use super::archive::describe_policy;
 use super::operations::{describe_copies, describe_postponement};
 use super::upgrade::describe_versions;
 use super::{AdminClient, write_output};
@@ -79,6 +80,9 @@ fn write_summary(text: &mut String, status: &ClusterStatus) -> fmt::Result {
         status.managers.iter().map(|manager| format!("{} {}", manager.address, manager.state)).collect();
     writeln!(text, "Managers    {}", managers.join(", "))?;
     writeln!(text, "Formats     {}", describe_versions(status))?;
+    if let Some(policy) = status.retention.archive {
+        writeln!(text, "Archive     {}", describe_policy(policy))?;
+    }
     let rate = status.sum_operation_rates().map_or("unknown".to_owned(), |rate| rate.to_string());
     let size = format_bytes(partitions.iter().map(|partition| partition.size_bytes).sum());
     writeln!(text, "Load        {rate} ops/s, {size} per copy")?;

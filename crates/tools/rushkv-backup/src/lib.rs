@@ -9,9 +9,12 @@ extern crate rushkv_cli_support;
 mod archive;
 mod create;
 mod format;
+mod lease;
 mod point_in_time;
+mod rebuilder;
 mod replay;
 mod restore;
+mod restore_runs;
 mod superseded;
 mod workers;
 
@@ -20,7 +23,8 @@ use std::path::{Path, PathBuf};
 
 pub use archive::{ArchiveOptions, ArchiveStatus, PartitionRanges, inspect_archive};
 pub use create::create_backup;
-pub use point_in_time::{OpenEngine, RestoreOptions, RestoreSummary, restore_archive};
+pub use point_in_time::{RestoreOptions, RestoreSummary, restore_archive};
+pub use rebuilder::OpenEngine;
 pub use restore::{check_backup, restore_backup};
 use rushkv_cli_support::output::write_output;
 use rushkv_cli_support::size::format_bytes;

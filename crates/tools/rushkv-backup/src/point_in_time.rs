@@ -4,20 +4,18 @@
 
 use std::collections::BTreeSet;
 use std::ops::Range;
-use std::path::{Path, PathBuf};
-use std::time::Duration;
+use std::path::PathBuf;
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
-use anyhow::{Context, anyhow, ensure};
-use rushkv_archive::{KeySelection, RestorePlan};
+use anyhow::{Context, anyhow, bail, ensure};
+use rushkv_archive::{ArchiveProgress, KeySelection, Pin, RestorePlan};
 use rushkv_cli_support::admin_client::AdminClient;
 use rushkv_client::Client;
 use rushkv_proxy::Keyspace;
 use rushkv_resp::{encode_request, split_arguments};
-use rushkv_store::ExportCursor;
-use rushkv_types::storage::{Engine, StorageResult};
+use rushkv_types::retention::ArchivePolicy;
 use rushkv_types::{
-    FeatureVersion, PartitionId, ReplicaId, Slot, WallTime, compute_slot, get_hash_key, get_partition,
-    get_slot_range,
+    FeatureVersion, PartitionId, Slot, WallTime, compute_slot, get_hash_key, get_partition, get_slot_range,
 };
 use serde::Serialize;
 
@@ -25,16 +23,17 @@ use super::TransferLimits;
 use super::archive::{Archive, ArchiveOptions};
 use super::create::RETRY_TIMEOUT;
 use super::format::{create_parser, parse_command};
-use super::restore::{Batch, LOCK_KEY, advance_versions, execute_command};
+use super::lease::Lease;
+use super::rebuilder::{History, OpenEngine, Rebuilder};
+use super::restore::{Batch, advance_versions};
+use super::restore_runs::{FixedResult, PROGRESS_KEY, RUNS_KEY, Run, is_reserved_key};
 use super::workers::Workers;
 
-/// A hash that has, for each partition that an unfinished restore has completed, a description of that restore.
-const PROGRESS_KEY: &str = "rushkv:restore-progress";
-const REPLICA: ReplicaId = ReplicaId(1);
-const CHUNK_BYTES: usize = 256 << 10;
-
-/// Creates an engine in an empty directory. Only the executable links one.
-pub type OpenEngine = fn(&Path) -> StorageResult<Box<dyn Engine>>;
+/// The number of key names in a summary.
+const MAX_LISTED_KEY_COUNT: usize = 10;
+/// The time beyond two intervals for which a restore waits for its own writes to be archived.
+const UPLOAD_TIMEOUT: Duration = Duration::from_secs(10);
+const POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 /// The options of `admin archive restore`, except for its time.
 #[derive(clap::Args)]
@@ -45,11 +44,14 @@ pub struct RestoreOptions {
     #[arg(long, value_name = "ID,...", value_delimiter = ',')]
     partitions: Vec<PartitionId>,
     /// Restores only the keys with this hash key, such as user:7 for {user:7}:inbox.
-    #[arg(long, value_name = "TEXT", conflicts_with_all = ["prefix", "partitions"])]
+    #[arg(long, value_name = "TEXT", conflicts_with_all = ["prefix", "partitions"], value_parser = parse_hash_key)]
     hash_key: Option<String>,
     /// Restores only the keys that start with this prefix.
     #[arg(long, value_name = "TEXT", value_parser = clap::builder::NonEmptyStringValueParser::new())]
     prefix: Option<String>,
+    /// Selects between the writes of two clusters with one id. It is needed only if the command says so.
+    #[arg(long)]
+    history: Option<History>,
     /// Replaces the keys. Without it, the command only shows what it would replace.
     #[arg(long)]
     apply: bool,
@@ -65,11 +67,19 @@ pub struct RestoreOptions {
 pub struct RestoreSummary {
     /// The cluster was changed.
     pub is_applied: bool,
+    /// The id of the cluster whose keys it replaces.
+    pub cluster: String,
+    /// Describes the selected keys.
+    pub selection: String,
+    /// The first few of the replaced and the restored keys.
+    pub key_names: Vec<String>,
     /// The id of the source cluster.
     pub source_cluster: String,
     /// The partitions of the source that it covers.
     pub partition_count: usize,
-    /// Those that an interrupted run had completed. Their keys are not counted.
+    /// It continues an interrupted run, which has fixed its time.
+    pub is_resumed: bool,
+    /// The partitions that an interrupted run had completed. Their keys are not counted.
     pub resumed_count: usize,
     /// The result has every write that was acknowledged up to this time.
     pub time_ms: WallTime,
@@ -81,191 +91,367 @@ pub struct RestoreSummary {
 
 struct Restore<'a> {
     options: &'a RestoreOptions,
-    archive: Archive,
-    selection: KeySelection,
-    open_engine: OpenEngine,
+    client: AdminClient,
+    source: Rebuilder,
+    /// The source's partitions that may have a selected key, in order.
+    partitions: Vec<PartitionId>,
     target_partition_count: u32,
-    /// Equal for the runs that continue each other.
-    description: String,
+    is_target_the_source: bool,
+}
+
+/// The partitions that a restore has yet to complete, and what all of them get.
+struct Work {
+    partitions: Vec<PartitionId>,
+    plans: Vec<RestorePlan>,
+    result: FixedResult,
+    is_resumed: bool,
+}
+
+/// The keys of one partition that a restore has replaced and restored.
+#[derive(Default)]
+struct KeyTotals {
+    replaced_count: u64,
+    restored_count: u64,
+    first_names: BTreeSet<Vec<u8>>,
+}
+
+impl KeyTotals {
+    fn record_name(&mut self, key: &[u8]) {
+        if self.first_names.len() < MAX_LISTED_KEY_COUNT {
+            self.first_names.insert(key.to_vec());
+        }
+    }
+}
+
+/// Accepts `user:7` and `{user:7}`. The name of a key would select its siblings too.
+fn parse_hash_key(text: &str) -> Result<String, String> {
+    let hash_key = String::from_utf8_lossy(get_hash_key(text.as_bytes()));
+    if text == hash_key || text == format!("{{{hash_key}}}") {
+        return Ok(hash_key.into_owned());
+    }
+    Err(format!(
+        "this is the name of a key; pass --prefix for it, or --hash-key {hash_key} for all keys with {{{hash_key}}}"
+    ))
 }
 
 impl RestoreOptions {
     fn build_selection(&self) -> KeySelection {
         match (&self.hash_key, &self.prefix) {
-            (Some(hash_key), _) => KeySelection::HashKey(get_hash_key(hash_key.as_bytes()).to_vec()),
+            (Some(hash_key), _) => KeySelection::HashKey(hash_key.clone().into_bytes()),
             (None, Some(prefix)) => KeySelection::Prefix(prefix.clone().into_bytes()),
             (None, None) => KeySelection::All,
         }
     }
+
+    fn describe_selection(&self) -> String {
+        let keys = match (&self.hash_key, &self.prefix) {
+            (Some(hash_key), _) => format!("all keys with the hash key {hash_key:?}"),
+            (None, Some(prefix)) => format!("all keys that start with {prefix:?}"),
+            (None, None) => "all keys".to_owned(),
+        };
+        let partitions: Vec<_> =
+            BTreeSet::from_iter(&self.partitions).iter().map(ToString::to_string).collect();
+        if partitions.is_empty() {
+            keys
+        } else {
+            format!("{keys} in the partitions {}", partitions.join(","))
+        }
+    }
+
+    /// Returns those of the source's `partition_count` partitions that may have a selected key, in order.
+    fn list_partitions(&self, partition_count: u32) -> anyhow::Result<Vec<PartitionId>> {
+        if let Some(partition) = self.partitions.iter().find(|partition| partition.0 >= partition_count) {
+            bail!("there is no partition {partition}; the source has {partition_count}");
+        }
+        let slot = self.build_selection().find_slot();
+        let is_selected = |partition: &PartitionId| {
+            (self.partitions.is_empty() || self.partitions.contains(partition))
+                && slot.is_none_or(|slot| get_partition(slot, partition_count) == *partition)
+        };
+        Ok(PartitionId::iter_all(partition_count).filter(is_selected).collect())
+    }
 }
 
-/// Restores the keys that `options` selects to `time`, or to the end of the archive. Nothing is written unless all
-/// objects for that are intact.
+/// Restores the keys that `options` selects to `time`, or to the end of the archive. Nothing is changed unless all
+/// objects for that are intact, the cluster serves the keys, and no other restore writes them.
 pub async fn restore_archive(
     client: &AdminClient,
     options: &RestoreOptions,
     time: Option<WallTime>,
     open_engine: OpenEngine,
 ) -> anyhow::Result<RestoreSummary> {
-    let (archive, selection, status) =
-        (Archive::open(&options.archive)?, options.build_selection(), client.fetch_status().await?);
+    let (archive, status) = (Archive::open(&options.archive)?, client.fetch_status().await?);
     ensure!(!status.partitions.is_empty(), "the cluster has no partitions yet; run `rushkv admin init`");
     ensure!(status.feature_version >= FeatureVersion::V1, "run `rushkv admin upgrade finalize` first");
     let mut config = client.add_serving_servers(&status).get_config().clone();
     (config.settings.call_timeout, config.settings.max_queue_delay) = (RETRY_TIMEOUT, Duration::MAX);
-    let client = &AdminClient::new(config);
-    let description = format!("{} {time:?} {selection:?}", archive.cluster);
+    let (source_cluster, partition_count) = (archive.cluster.to_string(), archive.progress.partition_count);
+    let (selection, history) = (options.build_selection(), options.history);
+    let scratch_directory = options.scratch_dir.clone().unwrap_or_else(std::env::temp_dir);
     let restore = Restore {
         options,
-        archive,
-        selection,
-        open_engine,
+        client: AdminClient::new(config),
+        source: Rebuilder { archive, selection, time, history, scratch_directory, open_engine },
+        partitions: options.list_partitions(partition_count)?,
         target_partition_count: status.partitions.len() as u32,
-        description,
+        is_target_the_source: source_cluster == status.cluster,
     };
+    restore.check_target().await.context("nothing was restored")?;
 
-    let partitions = restore.list_partitions()?;
-    let finished = restore.fetch_finished_partitions(client).await?;
-    let remaining: Vec<_> =
-        partitions.iter().copied().filter(|partition| !finished.contains(partition)).collect();
-    let plans = restore.plan_partitions(&remaining, time).context("nothing was restored")?;
-    if options.apply && restore.archive.cluster.to_string() != status.cluster {
-        advance_versions(client, restore.target_partition_count).await.context("nothing was restored")?;
-    }
-    let workers = Workers::for_partitions(
-        if options.apply { "restoring" } else { "previewing" },
-        remaining.clone(),
-        &options.limits,
-    );
-    let counts = workers.map_partitions(
-        || Client::new(client.get_config().clone()),
-        async |client, partition| {
-            let plan = &plans[remaining.binary_search(&partition).expect("the partition remains")];
-            restore.restore_partition(client, &workers, partition, plan).await
-        },
-    );
-    let counts = counts.context(if options.apply {
-        "the restore is incomplete; repeat the command to continue"
+    let selection = options.describe_selection();
+    let slots = restore.partitions.iter().map(|&partition| restore.get_slots(partition)).collect();
+    let description = format!("{source_cluster} {time:?} {history:?} {selection}");
+    let mut run = Run::new(&restore.client, description, partition_count, slots);
+    let (work, totals) = if options.apply {
+        restore.apply_run(&mut run, status.retention.archive).await?
     } else {
-        "nothing was restored"
-    })?;
-    if options.apply && restore.selection.find_slot().is_none() {
-        let fields: Vec<_> = partitions.iter().map(ToString::to_string).collect();
-        let arguments: Vec<_> =
-            ["HDEL", PROGRESS_KEY].into_iter().chain(fields.iter().map(String::as_str)).collect();
-        execute_command(client, &arguments)
-            .await
-            .with_context(|| format!("all keys were restored, but {PROGRESS_KEY} remains"))?;
-    }
-    let end_time = plans.iter().map(|plan| plan.chain.end_time).min();
+        run.fetch_records().await?;
+        let work = restore.plan_work(&run).await.context("nothing was restored")?;
+        let totals = restore.restore_partitions(&work, None).context("nothing was restored")?;
+        (work, totals)
+    };
+    let key_names: BTreeSet<_> = totals.iter().flat_map(|each| &each.first_names).collect();
     Ok(RestoreSummary {
         is_applied: options.apply,
-        source_cluster: restore.archive.cluster.to_string(),
-        partition_count: partitions.len(),
-        resumed_count: partitions.len() - remaining.len(),
-        time_ms: time.or(end_time).unwrap_or_default(),
-        replaced_key_count: counts.iter().map(|counts| counts.0).sum(),
-        restored_key_count: counts.iter().map(|counts| counts.1).sum(),
+        cluster: status.cluster,
+        selection,
+        key_names: key_names
+            .iter()
+            .take(MAX_LISTED_KEY_COUNT)
+            .map(|key| key.escape_ascii().to_string())
+            .collect(),
+        source_cluster,
+        partition_count: restore.partitions.len(),
+        is_resumed: work.is_resumed,
+        resumed_count: restore.partitions.len() - work.partitions.len(),
+        time_ms: work.result.time_ms,
+        replaced_key_count: totals.iter().map(|each| each.replaced_count).sum(),
+        restored_key_count: totals.iter().map(|each| each.restored_count).sum(),
     })
 }
 
-/// Returns whether restores use `key` for themselves.
-fn is_reserved_key(key: &[u8]) -> bool {
-    key == PROGRESS_KEY.as_bytes() || key == LOCK_KEY.as_bytes()
-}
-
 impl Restore<'_> {
-    /// Returns the source's partitions that may have a selected key, in order.
-    fn list_partitions(&self) -> anyhow::Result<Vec<PartitionId>> {
-        let (partition_count, named) = (self.archive.progress.partition_count, &self.options.partitions);
-        for partition in named {
-            ensure!(
-                partition.0 < partition_count,
-                "there is no partition {partition}; the source has {partition_count}"
+    /// Returns the slots of the selected keys in `partition` of the source.
+    fn get_slots(&self, partition: PartitionId) -> Range<Slot> {
+        let partition_slots = get_slot_range(partition, self.source.archive.progress.partition_count);
+        self.source.selection.find_slot().map_or(partition_slots, |slot| slot..slot + 1)
+    }
+
+    fn get_pin(&self, restore_id: u64) -> Pin {
+        Pin { cluster: self.source.archive.cluster, restore_id }
+    }
+
+    /// Fails unless this cluster, and not its standby, serves all selected slots.
+    async fn check_target(&self) -> anyhow::Result<()> {
+        let slots = self.partitions.iter().flat_map(|&partition| self.get_slots(partition));
+        let partitions: BTreeSet<_> =
+            slots.map(|slot| get_partition(slot, self.target_partition_count)).collect();
+        let workers = Workers::for_partitions("connecting", Vec::from_iter(partitions), &self.options.limits);
+        let check_partition = async |client: &mut Client, partition| {
+            let result = async { Keyspace::open(client).await?.count_partition(partition).await };
+            result.await.map(drop).map_err(|error| anyhow!("the cluster does not serve it: {error}"))
+        };
+        workers.map_partitions(|| Client::new(self.client.get_config().clone()), check_partition).map(drop)
+    }
+
+    /// Performs the restore. `policy` is that of the target's own archive.
+    async fn apply_run(
+        &self,
+        run: &mut Run,
+        policy: Option<ArchivePolicy>,
+    ) -> anyhow::Result<(Work, Vec<KeyTotals>)> {
+        let store = &self.source.archive.store;
+        let lease = Lease::create(&self.client).await.context("nothing was restored")?;
+        let work = match self.prepare_run(run, &lease).await {
+            Ok(work) => work,
+            Err(error) => {
+                // The lease and the pin expire anyway.
+                run.release_slots(&lease).await.ok();
+                if run.record.id == lease.id && run.record.result.is_none() {
+                    self.get_pin(run.record.id).delete_objects(store).ok();
+                }
+                return Err(error.context("nothing was restored"));
+            }
+        };
+        // After a failure, the lease stays until it expires, because writes may be in flight.
+        let totals = self.restore_partitions(&work, Some((run, &lease)));
+        let totals = totals.context("the restore is incomplete; repeat the command to continue")?;
+        let describe_error = || format!("all keys were restored, but {RUNS_KEY} remains; repeat the command");
+        if let Some(policy) = policy.filter(|_| self.is_target_the_source && self.source.time.is_none()) {
+            self.wait_for_upload(policy).await.with_context(describe_error)?;
+        }
+        for id in run
+            .finish(&lease, self.source.selection == KeySelection::All)
+            .await
+            .with_context(describe_error)?
+        {
+            self.get_pin(id).delete_objects(store).ok();
+        }
+        Ok((work, totals))
+    }
+
+    /// Excludes other restores and the pruning, checks the objects, and fixes the result.
+    async fn prepare_run(&self, run: &mut Run, lease: &Lease) -> anyhow::Result<Work> {
+        self.source.create_scratch_directory()?;
+        run.claim_slots(lease).await?;
+        let now = UNIX_EPOCH.elapsed()?.as_millis() as WallTime;
+        // A copy of an archive, or the credentials of a recovery, may be read-only.
+        if let Err(error) = self.get_pin(run.record.id).create_object(&self.source.archive.store, now) {
+            eprintln!(
+                "warning: a running source will delete this time when it leaves the retention: cannot write a pin: {error}"
             );
         }
-        let is_selected = |partition: &PartitionId| {
-            (named.is_empty() || named.contains(partition))
-                && self
-                    .selection
-                    .find_slot()
-                    .is_none_or(|slot| get_partition(slot, partition_count) == *partition)
-        };
-        Ok(PartitionId::iter_all(partition_count).filter(is_selected).collect())
+        let work = self.plan_work(run).await?;
+        if !self.is_target_the_source {
+            advance_versions(&self.client, self.target_partition_count).await?;
+        }
+        run.fix_result(lease, work.result.clone()).await?;
+        Ok(work)
     }
 
-    async fn fetch_finished_partitions(&self, client: &AdminClient) -> anyhow::Result<BTreeSet<PartitionId>> {
-        let reply = execute_command(client, &["HGETALL", PROGRESS_KEY])
-            .await
-            .with_context(|| format!("cannot read {PROGRESS_KEY}"))?;
-        let fields = reply.as_array().unwrap_or_default().chunks_exact(2);
-        let own_fields = fields.filter(|field| field[1].as_bytes() == Some(self.description.as_bytes()));
-        Ok(own_fields.filter_map(|field| str::from_utf8(field[0].as_bytes()?).ok()?.parse().ok()).collect())
-    }
-
-    /// Returns the plan of each of `partitions`. Before a change, it also reads and checks all their objects.
-    fn plan_partitions(
-        &self,
-        partitions: &[PartitionId],
-        time: Option<WallTime>,
-    ) -> anyhow::Result<Vec<RestorePlan>> {
-        let workers = Workers::for_partitions("checking", partitions.to_vec(), &self.options.limits)
-            .remove_rate_limit();
+    /// Plans the partitions that `run` has not completed. Before a change, it also reads and checks all their objects.
+    async fn plan_work(&self, run: &Run) -> anyhow::Result<Work> {
+        let (Rebuilder { archive, selection, time, .. }, fixed) = (&self.source, run.record.result.as_ref());
+        ensure!(
+            !(self.is_target_the_source
+                && time.is_none()
+                && fixed.is_none()
+                && run.has_interrupted_predecessor()),
+            "the end of the archive has the deletions of an interrupted restore, which {RUNS_KEY} lists; repeat that command, \
+             or pass --time"
+        );
+        let finished = if fixed.is_some() { run.fetch_finished_partitions().await? } else { BTreeSet::new() };
+        let partitions: Vec<_> =
+            self.partitions.iter().copied().filter(|each| !finished.contains(each)).collect();
+        let workers =
+            Workers::for_partitions("checking", partitions.clone(), &self.options.limits).remove_rate_limit();
         let plan_partition = async |(): &mut (), partition| {
-            let plan = self.archive.list_partition(partition)?.plan_restore(&self.archive.progress, time)?;
-            let plan = plan.context(
-                "the archive cannot restore this time; `rushkv admin archive status` shows which it can",
-            )?;
+            let index = self.partitions.binary_search(&partition).expect("the partition is selected");
+            let plan = self
+                .source
+                .plan_partition(partition, fixed.and_then(|fixed| fixed.ends.get(index).copied()))?;
             if self.options.apply {
-                workers.record_bytes(plan.verify_objects(&self.archive.store, &self.selection)?).await?;
+                workers.record_bytes(plan.verify_objects(&archive.store, selection)?).await?;
             }
             Ok(plan)
         };
-        workers.map_partitions(|| (), plan_partition)
+        let plans = workers.map_partitions(|| (), plan_partition)?;
+        let result = fixed.cloned().unwrap_or_else(|| FixedResult {
+            time_ms: time.or(plans.iter().map(|plan| plan.chain.end_time).min()).unwrap_or_default(),
+            ends: plans.iter().map(RestorePlan::get_end).collect(),
+        });
+        Ok(Work { partitions, plans, result, is_resumed: fixed.is_some() })
     }
 
-    /// Returns the numbers of replaced and of restored keys.
+    /// Waits until the end of the archive has all writes of this restore, so that the same command would not restore a part of them.
+    async fn wait_for_upload(&self, policy: ArchivePolicy) -> anyhow::Result<()> {
+        let reply = self.client.get_pool().execute_on_any(&["TIME"]).await?;
+        let seconds =
+            reply.as_array().and_then(|time| str::from_utf8(time.first()?.as_bytes()?).ok()?.parse().ok());
+        let min_time = seconds
+            .map(|seconds: WallTime| (seconds + 1) * 1_000)
+            .context("the reply to TIME is malformed")?;
+        let (Archive { store, cluster, .. }, started_at) = (&self.source.archive, Instant::now());
+        eprintln!("waiting until the archive has the restored keys");
+        // An archive that the servers do not write, such as a copy, never gets them.
+        while started_at.elapsed() < 2 * Duration::from_millis(policy.interval_ms) + UPLOAD_TIMEOUT {
+            let (progress, _) = ArchiveProgress::read_cluster(store, *cluster)?;
+            let marks = progress.iter_marks().filter(|&(_, time, _)| time >= min_time);
+            let archived: BTreeSet<_> = marks.map(|(partition, ..)| partition).collect();
+            if self.partitions.iter().all(|partition| archived.contains(partition)) {
+                break;
+            }
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
+        Ok(())
+    }
+
+    /// Replaces the keys, or only counts them without a `claim`.
+    fn restore_partitions(
+        &self,
+        work: &Work,
+        claim: Option<(&Run, &Lease)>,
+    ) -> anyhow::Result<Vec<KeyTotals>> {
+        let label = if claim.is_some() { "restoring" } else { "previewing" };
+        let workers = Workers::for_partitions(label, work.partitions.clone(), &self.options.limits);
+        workers.map_partitions(
+            || Client::new(self.client.get_config().clone()),
+            async |client, partition| {
+                let plan =
+                    &work.plans[work.partitions.binary_search(&partition).expect("the partition remains")];
+                let totals = self.restore_partition(client, &workers, partition, plan);
+                let Some((run, lease)) = claim else { return totals.await };
+                let writes = async {
+                    let totals = totals.await?;
+                    if self.source.selection.find_slot().is_none() {
+                        run.record_progress(client, partition).await?;
+                    }
+                    Ok(totals)
+                };
+                lease.guard_writes(writes).await
+            },
+        )
+    }
+
     async fn restore_partition(
         &self,
         client: &Client,
         workers: &Workers,
         partition: PartitionId,
         plan: &RestorePlan,
-    ) -> anyhow::Result<(u64, u64)> {
-        let parent = self.options.scratch_dir.clone().unwrap_or_else(std::env::temp_dir);
-        let directory = tempfile::TempDir::with_prefix_in("rushkv-restore-", &parent);
-        let directory =
-            directory.with_context(|| format!("cannot create a directory in {}", parent.display()))?;
-        let engine = (self.open_engine)(directory.path())?;
-        plan.rebuild_keys(&self.archive.store, &self.selection, (&*engine, REPLICA))?;
-
-        let slot = self.selection.find_slot();
-        let slots = slot
-            .map_or(get_slot_range(partition, self.archive.progress.partition_count), |slot| slot..slot + 1);
-        let mut batch = Batch::new(slot.is_some());
-        let replaced_count = self.delete_keys(client, workers, slots, &mut batch).await?;
-        let (mut cursor, mut reserved_keys) =
-            (ExportCursor::new(REPLICA, engine.open_snapshot()), BTreeSet::new());
-        while !cursor.is_finished() {
-            let (chunk, mut parser) = (cursor.read_chunk(&*engine, CHUNK_BYTES)?, create_parser());
-            let mut commands = &chunk[..];
-            while self.options.apply
-                && let Some((slot, length)) = parse_command(&mut parser, commands)?
-            {
+    ) -> anyhow::Result<KeyTotals> {
+        let (mut keys, slots) = (self.source.rebuild_keys(plan)?, self.get_slots(partition));
+        let is_atomic = self.source.selection.find_slot().is_some();
+        let (mut batch, mut totals) = (Batch::new(is_atomic), KeyTotals::default());
+        self.delete_keys(client, workers, slots.clone(), (&mut batch, &mut totals)).await?;
+        let (mut reserved_keys, mut written_keys) = (BTreeSet::new(), BTreeSet::new());
+        while let Some(chunk) = keys.read_commands()? {
+            let (mut commands, mut parser) = (&chunk[..], create_parser());
+            while let Some((slot, length)) = parse_command(&mut parser, commands)? {
                 let command = commands.split_off(..length).expect("the parser has consumed this much");
-                match split_arguments(command)[1] {
-                    key if is_reserved_key(key) => _ = reserved_keys.insert(key.to_vec()),
-                    _ => batch.add_command(client, workers, slot, command).await?,
+                let key = split_arguments(command)[1];
+                if is_reserved_key(key) {
+                    reserved_keys.insert(key.to_vec());
+                    continue;
+                }
+                totals.record_name(key);
+                if self.options.apply {
+                    written_keys.extend(is_atomic.then(|| key.to_vec()));
+                    batch.add_command(client, workers, slot, command).await?;
                 }
             }
         }
         batch.send_commands(client, workers).await?;
-        if self.options.apply && slot.is_none() {
-            client
-                .execute_command(&["HSET", PROGRESS_KEY, &partition.to_string(), &self.description])
-                .await?;
+        if self.options.apply && is_atomic {
+            self.check_no_other_key(client, slots, &written_keys).await?;
         }
-        Ok((replaced_count, cursor.get_key_count() - reserved_keys.len() as u64))
+        Ok(KeyTotals { restored_count: keys.get_key_count() - reserved_keys.len() as u64, ..totals })
+    }
+
+    /// Fails if `slots` have a selected key besides `written_keys`. If it was created between the scan and the transaction, the
+    /// restore has undone only a part of its write.
+    async fn check_no_other_key(
+        &self,
+        client: &Client,
+        slots: Range<Slot>,
+        written_keys: &BTreeSet<Vec<u8>>,
+    ) -> anyhow::Result<()> {
+        let convert_error = |error| anyhow!("cannot check the restored keys: {error}");
+        let keyspace = Keyspace::open(client).await.map_err(convert_error)?;
+        let mut scan = keyspace.create_slot_scan(slots);
+        while let Some(keys) = scan.read_keys().await.map_err(convert_error)? {
+            if let Some(key) = keys.iter().find(|key| self.is_selected(key) && !written_keys.contains(*key)) {
+                bail!(
+                    "an application has created {} during the restore; keep it away from these keys",
+                    key.escape_ascii()
+                );
+            }
+        }
+        Ok(())
+    }
+
+    fn is_selected(&self, key: &[u8]) -> bool {
+        self.source.selection.contains_key(key) && !is_reserved_key(key)
     }
 
     /// Counts the selected keys of the cluster in `slots`, and deletes them unless this is a preview.
@@ -274,21 +460,21 @@ impl Restore<'_> {
         client: &Client,
         workers: &Workers,
         slots: Range<Slot>,
-        batch: &mut Batch,
-    ) -> anyhow::Result<u64> {
+        (batch, totals): (&mut Batch, &mut KeyTotals),
+    ) -> anyhow::Result<()> {
         let convert_error = |error| anyhow!("cannot replace the keys of the slots {slots:?}: {error}");
         let keyspace = Keyspace::open(client).await.map_err(convert_error)?;
-        let (mut key_count, mut start) = (0, slots.start);
+        let mut start = slots.start;
         while start < slots.end {
             let partition = get_partition(start, self.target_partition_count);
             let partition_slots = get_slot_range(partition, self.target_partition_count);
             let part = start..partition_slots.end.min(slots.end);
             start = part.end;
-            if self.selection == KeySelection::All
+            if self.source.selection == KeySelection::All
                 && part == partition_slots
                 && !part.contains(&compute_slot(PROGRESS_KEY.as_bytes()))
             {
-                key_count += keyspace.count_partition(partition).await.map_err(convert_error)?;
+                totals.replaced_count += keyspace.count_partition(partition).await.map_err(convert_error)?;
                 if self.options.apply {
                     keyspace.flush_partition(partition).await.map_err(convert_error)?;
                 }
@@ -296,9 +482,9 @@ impl Restore<'_> {
             }
             let mut scan = keyspace.create_slot_scan(part);
             while let Some(keys) = scan.read_keys().await.map_err(convert_error)? {
-                for key in keys.iter().filter(|key| self.selection.contains_key(key) && !is_reserved_key(key))
-                {
-                    key_count += 1;
+                for key in keys.iter().filter(|key| self.is_selected(key)) {
+                    totals.replaced_count += 1;
+                    totals.record_name(key);
                     if self.options.apply {
                         let mut command = Vec::new();
                         encode_request(&mut command, &[&b"DEL"[..], key]);
@@ -307,6 +493,21 @@ impl Restore<'_> {
                 }
             }
         }
-        Ok(key_count)
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn name_of_a_key_is_no_hash_key() {
+        for text in ["user:7", "{user:7}"] {
+            assert_eq!(parse_hash_key(text).as_deref(), Ok("user:7"));
+        }
+        for text in ["{user:7}:inbox", "inbox:{user:7}"] {
+            assert!(parse_hash_key(text).unwrap_err().contains("--prefix"));
+        }
     }
 }

@@ -26,6 +26,9 @@ const ATOMIC_BATCH_COMMANDS: usize = 10_000;
 const ATOMIC_BATCH_BYTES: usize = 4 << 20;
 /// A long key counts toward the size of a write once per element. A batch counts it once per argument.
 const BATCH_NAME_BYTES: usize = 8 << 20;
+/// The same for the restore of one slot, with room for its members. Each argument also counts as the overhead of an element.
+const ATOMIC_BATCH_NAME_BYTES: usize = rushkv_commands::MAX_MUTATION_BYTES - 2 * ATOMIC_BATCH_BYTES;
+const ELEMENT_OVERHEAD_BYTES: usize = 24;
 /// Exists in the target cluster from before the first write of a restore until after its last one.
 pub(super) const LOCK_KEY: &str = "rushkv:restore-in-progress";
 
@@ -176,15 +179,15 @@ impl Batch {
         slot: Slot,
         command: &[u8],
     ) -> anyhow::Result<()> {
-        let (max_count, max_bytes) = if self.is_atomic {
-            (ATOMIC_BATCH_COMMANDS, ATOMIC_BATCH_BYTES)
+        let (max_count, max_bytes, max_name_bytes) = if self.is_atomic {
+            (ATOMIC_BATCH_COMMANDS, ATOMIC_BATCH_BYTES, ATOMIC_BATCH_NAME_BYTES)
         } else {
-            (BATCH_COMMANDS, BATCH_BYTES)
+            (BATCH_COMMANDS, BATCH_BYTES, BATCH_NAME_BYTES)
         };
         let arguments = rushkv_resp::split_arguments(command);
-        let name_bytes = arguments[1].len() * arguments.len();
+        let name_bytes = (arguments[1].len() + ELEMENT_OVERHEAD_BYTES) * arguments.len();
         if slot != self.slot
-            || self.name_bytes + name_bytes > BATCH_NAME_BYTES
+            || self.name_bytes + name_bytes + 2 * command.len() > max_name_bytes
             || self.command_count >= max_count
             || self.commands.len() >= max_bytes
             || self.commands.len() + command.len() > MAX_REQUEST_BYTES / 2

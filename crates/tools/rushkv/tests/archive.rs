@@ -342,3 +342,94 @@ fn restore_refuses_a_damaged_archive_and_resumes_after_an_interruption() {
     assert_eq!(read_users(&cluster), earlier_state);
     assert_eq!(cluster.execute_line(&format!("STRLEN {key}")).as_integer(), Some(7 << 20));
 }
+
+/// Starts `admin ARGUMENTS`.
+fn start_admin(cluster: &SecureCluster, arguments: &str) -> Process {
+    let mut command = cluster.create_user_command("admin", "admin");
+    command.args(arguments.split(' ')).arg("--scratch-dir").arg(cluster.directory.path());
+    Process(command.stderr(Stdio::piped()).spawn().unwrap())
+}
+
+#[test]
+fn interrupted_restore_keeps_its_end_and_excludes_other_restores() {
+    let directory = create_memory_directory();
+    let cluster = start_archived_cluster(&[format!("archive={}", directory.path().display())]);
+    let archive = format!("--archive={}", directory.path().display());
+    let find_partition =
+        |key: &str| rushkv_types::get_partition(rushkv_types::compute_slot(key.as_bytes()), 4).0;
+    let first_user =
+        (0..USER_COUNT).map(|index| format!("user:{index}")).find(|user| find_partition(user) == 0).unwrap();
+    let earlier_time = wait_for_archive(&cluster, &archive);
+    write_users(&cluster, "second");
+    // The rate limit keeps the restore in the middle of this list, which is in its last partition.
+    let key = (0..).map(|index| format!("large:{index}")).find(|key| find_partition(key) == 3).unwrap();
+    for _ in 0..3 {
+        cluster.execute_line(&format!("RPUSH {key} {}", "v".repeat(7 << 20)));
+    }
+    let (expected, restore) = (read_users(&cluster), format!("archive restore {archive} --apply"));
+    wait_for_archive(&cluster, &archive);
+
+    let process = start_admin(&cluster, &format!("{restore} --parallelism=1 --max-rate=64KiB"));
+    let require_partial_list = || {
+        ensure!(
+            cluster.execute_line(&format!("LLEN {key}")).as_integer() == Some(1),
+            "the list is not partial"
+        );
+        Ok(())
+    };
+    wait_until(TIMEOUT, require_partial_list).unwrap();
+    let user_restore = format!("{restore} --hash-key {first_user}");
+    for command in [&restore, &user_restore] {
+        let message = cluster.run_admin_line(command).unwrap_err().to_string();
+        assert!(message.contains("another restore of these keys is running"), "{message}");
+    }
+    drop(process);
+    wait_for_archive(&cluster, &archive);
+
+    let message = cluster.run_admin_line(&user_restore).unwrap_err().to_string();
+    assert!(message.contains("deletions of an interrupted restore"), "{message}");
+    // This changes a partition that the first restore has completed.
+    cluster.run_admin_line(&format!("{user_restore} --time {earlier_time}")).unwrap();
+    let count_pins = || {
+        let entries = directory.path().join("progress").read_dir().unwrap();
+        entries
+            .filter(|entry| entry.as_ref().unwrap().file_name().as_encoded_bytes().starts_with(b"pin."))
+            .count()
+    };
+    assert_eq!(count_pins(), 1);
+    let output = cluster.run_admin_line(&restore).unwrap();
+    assert!(output.contains("had completed 2 of these partitions"), "{output}");
+    assert_eq!(read_users(&cluster), expected);
+    assert_eq!(cluster.execute_line(&format!("LLEN {key}")).as_integer(), Some(3));
+    assert_eq!(count_pins(), 0);
+    assert_eq!(cluster.execute_line("EXISTS {rushkv:restore-progress}:runs").as_integer(), Some(0));
+}
+
+#[test]
+fn restore_of_a_hash_key_is_one_transaction_and_fails_if_a_key_is_created_meanwhile() {
+    let directory = create_memory_directory();
+    let cluster = start_archived_cluster(&[format!("archive={}", directory.path().display())]);
+    let archive = format!("--archive={}", directory.path().display());
+    let keys = ["first", "second"].map(|name| format!("{{inbox}}:{name}:{}", "n".repeat(60)));
+    for key in &keys {
+        let members: String = (0..40_000).map(|index| format!(" 0 {index}")).collect();
+        cluster.execute_line(&format!("ZADD {key}{members}"));
+    }
+    let time = wait_for_archive(&cluster, &archive);
+    let restore = format!("archive restore {archive} --time {time} --hash-key inbox --apply");
+    let output = cluster.run_admin_line(&restore).unwrap();
+    assert!(output.contains("hash key \"inbox\"") && output.contains(&keys[0]), "{output}");
+    let versions = keys.map(|key| cluster.execute_line(&format!("RKV.VERSION {key}")).as_integer());
+    assert_eq!(versions[0], versions[1]);
+
+    // The rate limit separates the transaction from the check that follows it.
+    let mut process = start_admin(&cluster, &format!("{restore} --max-rate=256KiB"));
+    let mut indexes = 0..;
+    let create_key = || {
+        cluster.execute_line(&format!("SET {{inbox}}:message:{} text", indexes.next().unwrap()));
+        process.0.try_wait()?.context("the restore runs")
+    };
+    assert!(!wait_until(TIMEOUT, create_key).unwrap().success());
+    let message = std::io::read_to_string(process.0.stderr.take().unwrap()).unwrap();
+    assert!(message.contains("an application has created {inbox}:message:"), "{message}");
+}

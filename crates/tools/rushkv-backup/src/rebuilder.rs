@@ -1,0 +1,121 @@
+//! Selects the objects that restore a partition, and rebuilds its keys in a temporary engine.
+
+use std::collections::BTreeSet;
+use std::hash::{DefaultHasher, Hasher};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, bail};
+use rushkv_archive::{KeySelection, RestoreEnd, RestorePlan};
+use rushkv_store::ExportCursor;
+use rushkv_types::storage::{Engine, StorageResult};
+use rushkv_types::{PartitionId, ReplicaId, WallTime};
+use tempfile::TempDir;
+
+use super::archive::Archive;
+use super::restore_runs::RUNS_KEY;
+
+const REPLICA: ReplicaId = ReplicaId(1);
+const CHUNK_BYTES: usize = 256 << 10;
+
+/// Creates an engine in an empty directory. Only the executable links one.
+pub type OpenEngine = fn(&Path) -> StorageResult<Box<dyn Engine>>;
+
+/// One of several histories that clusters with one id have written.
+#[derive(Clone, Copy, Debug, clap::ValueEnum)]
+pub(super) enum History {
+    /// The one that began first, which is normally that of the original.
+    First,
+    /// The one that began last.
+    Last,
+}
+
+/// What a restore reads.
+pub(super) struct Rebuilder {
+    pub archive: Archive,
+    pub selection: KeySelection,
+    /// The default is the end of the archive.
+    pub time: Option<WallTime>,
+    pub history: Option<History>,
+    pub scratch_directory: PathBuf,
+    pub open_engine: OpenEngine,
+}
+
+/// The selected keys of one partition. The engine is closed before its directory is removed.
+pub(super) struct RebuiltKeys {
+    cursor: ExportCursor,
+    engine: Box<dyn Engine>,
+    _directory: TempDir,
+}
+
+impl RebuiltKeys {
+    /// Returns the number of keys in the commands so far.
+    pub fn get_key_count(&self) -> u64 {
+        self.cursor.get_key_count()
+    }
+
+    /// Returns the next commands that create the keys.
+    pub fn read_commands(&mut self) -> StorageResult<Option<Vec<u8>>> {
+        (!self.cursor.is_finished()).then(|| self.cursor.read_chunk(&*self.engine, CHUNK_BYTES)).transpose()
+    }
+}
+
+impl Rebuilder {
+    pub fn create_scratch_directory(&self) -> anyhow::Result<TempDir> {
+        TempDir::with_prefix_in("rushkv-restore-", &self.scratch_directory)
+            .with_context(|| format!("cannot create a directory in {}", self.scratch_directory.display()))
+    }
+
+    pub fn rebuild_keys(&self, plan: &RestorePlan) -> anyhow::Result<RebuiltKeys> {
+        let directory = self.create_scratch_directory()?;
+        let engine = (self.open_engine)(directory.path())?;
+        plan.rebuild_keys(&self.archive.store, &self.selection, (&*engine, REPLICA))?;
+        Ok(RebuiltKeys {
+            cursor: ExportCursor::new(REPLICA, engine.open_snapshot()),
+            engine,
+            _directory: directory,
+        })
+    }
+
+    fn compute_digest(&self, plan: &RestorePlan) -> anyhow::Result<u64> {
+        let (mut keys, mut hasher) = (self.rebuild_keys(plan)?, DefaultHasher::new());
+        while let Some(commands) = keys.read_commands()? {
+            hasher.write(&commands);
+        }
+        Ok(hasher.finish())
+    }
+
+    /// Returns the plan of `partition`. `end` is the one that an interrupted run has fixed.
+    pub fn plan_partition(
+        &self,
+        partition: PartitionId,
+        end: Option<RestoreEnd>,
+    ) -> anyhow::Result<RestorePlan> {
+        let (mut listing, progress) = (self.archive.list_partition(partition)?, &self.archive.progress);
+        if let Some(end) = end {
+            return listing.plan_resumption(self.time, end).with_context(|| {
+                format!("the archive has lost objects of the interrupted restore; delete the key {RUNS_KEY} to start over")
+            });
+        }
+        loop {
+            let plan = listing.plan_restore(progress, self.time)?.context(
+                "the archive cannot restore this time; `rushkv admin archive status` shows which it can",
+            )?;
+            let mut generations = BTreeSet::new();
+            for pair in listing.list_overlaps(progress, &plan) {
+                if self.compute_digest(&pair[0])? != self.compute_digest(&pair[1])? {
+                    generations.extend(pair.map(|plan| plan.get_end().generation));
+                }
+            }
+            match self.history {
+                _ if generations.is_empty() => return Ok(plan),
+                Some(History::First) => generations.pop_first(),
+                Some(History::Last) => generations.pop_last(),
+                None => bail!(
+                    "the archive has different writes for one time, so a cluster that was started from copies of the disks \
+                     has written it too; pass --history first or --history last, and check the preview"
+                ),
+            };
+            generations.into_iter().for_each(|generation| listing.remove_generation(generation));
+        }
+    }
+}

@@ -1,0 +1,213 @@
+//! The state of the restores from an archive, which the target cluster stores.
+//!
+//! A *run* is a restore together with its repetitions. Its record names its slots, the [`Lease`] of its process, and what it
+//! restores. A process claims its slots in the record, and fixes the result there, before its first change.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+
+use anyhow::{Context, ensure};
+use rushkv_archive::RestoreEnd;
+use rushkv_cli_support::admin_client::AdminClient;
+use rushkv_client::{Client, Error, Transaction};
+use rushkv_types::{PartitionId, Slot, WallTime, get_slot_range};
+use serde::{Deserialize, Serialize};
+
+use super::lease::Lease;
+use super::restore::{LOCK_KEY, execute_command};
+
+/// A hash that has, for each partition of a source that an unfinished run has completed, the id of that run.
+pub(super) const PROGRESS_KEY: &str = "rushkv:restore-progress";
+/// A hash with the record of each unfinished run, under a description of its command.
+pub(super) const RUNS_KEY: &str = "{rushkv:restore-progress}:runs";
+
+/// Returns whether restores use `key` for themselves.
+pub(super) fn is_reserved_key(key: &[u8]) -> bool {
+    rushkv_types::get_hash_key(key) == PROGRESS_KEY.as_bytes() || key == LOCK_KEY.as_bytes()
+}
+
+/// What a run restores, however much the archive grows.
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct FixedResult {
+    /// It has every write that was acknowledged up to this time.
+    pub time_ms: WallTime,
+    /// One for each selected partition.
+    pub ends: Vec<RestoreEnd>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct RunRecord {
+    pub id: u64,
+    lease_id: u64,
+    /// That of the source.
+    partition_count: u32,
+    /// Sorted and disjoint.
+    slots: Vec<Range<Slot>>,
+    /// It is absent until the run may have changed a key.
+    pub result: Option<FixedResult>,
+}
+
+/// One run, with the other unfinished ones that share a slot with it.
+pub(super) struct Run {
+    client: AdminClient,
+    description: String,
+    pub record: RunRecord,
+    overlapping: BTreeMap<String, RunRecord>,
+}
+
+impl RunRecord {
+    fn overlaps_slots(&self, slots: &Range<Slot>) -> bool {
+        let index = self.slots.partition_point(|own| own.end <= slots.start);
+        self.slots.get(index).is_some_and(|own| own.start < slots.end)
+    }
+
+    fn contains_slots(&self, slots: &Range<Slot>) -> bool {
+        self.slots.iter().any(|own| own.start <= slots.start && slots.end <= own.end)
+    }
+}
+
+async fn fetch_hash(client: &AdminClient, key: &str) -> anyhow::Result<Vec<(String, String)>> {
+    let reply =
+        execute_command(client, &["HGETALL", key]).await.with_context(|| format!("cannot read {key}"))?;
+    let decode_text = |reply: &rushkv_resp::Reply<'_>| {
+        String::from_utf8_lossy(reply.as_bytes().unwrap_or_default()).into_owned()
+    };
+    let fields = reply.as_array().unwrap_or_default().chunks_exact(2);
+    Ok(fields.map(|field| (decode_text(&field[0]), decode_text(&field[1]))).collect())
+}
+
+impl Run {
+    /// Describes a run that changes the sorted `slots`. Commands with one `description` continue each other.
+    pub fn new(
+        client: &AdminClient,
+        description: String,
+        partition_count: u32,
+        mut slots: Vec<Range<Slot>>,
+    ) -> Self {
+        slots.dedup_by(|next, kept| (kept.end == next.start).then(|| kept.end = next.end).is_some());
+        let record = RunRecord { id: 0, lease_id: 0, partition_count, slots, result: None };
+        Self { client: client.clone(), description, record, overlapping: BTreeMap::new() }
+    }
+
+    /// Reads the records, and returns the leases of all that share a slot with this run, including its own earlier one.
+    pub async fn fetch_records(&mut self) -> anyhow::Result<Vec<u64>> {
+        self.overlapping.clear();
+        for (description, text) in fetch_hash(&self.client, RUNS_KEY).await? {
+            let record: RunRecord = serde_json::from_str(&text)
+                .with_context(|| format!("{RUNS_KEY} has an invalid field {description:?}"))?;
+            if record.slots.iter().any(|slots| self.record.overlaps_slots(slots)) {
+                self.overlapping.insert(description, record);
+            }
+        }
+        let lease_ids = self.overlapping.values().map(|record| record.lease_id).collect();
+        (self.record.id, self.record.result) =
+            self.overlapping.remove(&self.description).map_or((0, None), |record| (record.id, record.result));
+        Ok(lease_ids)
+    }
+
+    /// Claims the slots for `lease`. It fails if another process restores any of them.
+    pub async fn claim_slots(&mut self, lease: &Lease) -> anyhow::Result<()> {
+        let client = Client::new(self.client.get_config().clone());
+        let exists = client.execute_command(&["EXISTS", LOCK_KEY]).await?.reply.as_integer() != Some(0);
+        ensure!(
+            !exists,
+            "`rushkv admin restore` has created the key {LOCK_KEY}; delete it once that has ended"
+        );
+        loop {
+            let version =
+                client.execute_command(&["RKV.VERSION", RUNS_KEY]).await?.reply.as_integer().unwrap_or(0);
+            for lease_id in self.fetch_records().await? {
+                ensure!(
+                    Lease::wait_for_expiry(&self.client, lease_id).await?,
+                    "another restore of these keys is running"
+                );
+            }
+            self.record.lease_id = lease.id;
+            if self.record.id == 0 {
+                self.record.id = lease.id;
+            }
+            let (version, record) = (version.to_string(), serde_json::to_string(&self.record)?);
+            let arguments =
+                ["RKV.IFVERSION", RUNS_KEY, &version, "HSET", RUNS_KEY, &self.description, &record];
+            match client.execute_command(&arguments).await {
+                Err(Error::Server(message)) if message.starts_with("CONFLICT") => {}
+                result => return result.map(drop).with_context(|| format!("cannot write {RUNS_KEY}")),
+            }
+        }
+    }
+
+    /// Returns whether another run has left some of the slots incomplete.
+    pub fn has_interrupted_predecessor(&self) -> bool {
+        self.overlapping.values().any(|record| record.result.is_some())
+    }
+
+    /// Returns the partitions that earlier processes of this run have completed.
+    pub async fn fetch_finished_partitions(&self) -> anyhow::Result<BTreeSet<PartitionId>> {
+        let (fields, id) = (fetch_hash(&self.client, PROGRESS_KEY).await?, self.record.id.to_string());
+        Ok(fields
+            .iter()
+            .filter(|(_, value)| *value == id)
+            .filter_map(|(field, _)| field.parse().ok())
+            .collect())
+    }
+
+    /// Stores `result`, and cancels the progress that other runs have made in the slots. It must precede the first change.
+    pub async fn fix_result(&mut self, lease: &Lease, result: FixedResult) -> anyhow::Result<()> {
+        let progress = fetch_hash(&self.client, PROGRESS_KEY).await?;
+        self.record.result = Some(result);
+        let record = serde_json::to_string(&self.record)?;
+        let mut transaction = Transaction::new().add_command(&["HSET", RUNS_KEY, &self.description, &record]);
+        for other in self.overlapping.values() {
+            for (field, _) in progress.iter().filter(|(_, id)| *id == other.id.to_string()) {
+                if self.record.overlaps_slots(&get_slot_range(field.parse()?, other.partition_count)) {
+                    transaction = transaction.add_command(&["HDEL", PROGRESS_KEY, field]);
+                }
+            }
+        }
+        self.execute_transaction(lease, transaction).await
+    }
+
+    /// Records that this run has completed `partition`.
+    pub async fn record_progress(&self, client: &Client, partition: PartitionId) -> anyhow::Result<()> {
+        let arguments = ["HSET", PROGRESS_KEY, &partition.to_string(), &self.record.id.to_string()];
+        Ok(client.execute_command(&arguments).await.map(drop)?)
+    }
+
+    /// Ends `lease` after a failure that has preceded any change by this process.
+    pub async fn release_slots(&self, lease: &Lease) -> anyhow::Result<()> {
+        let mut transaction = Transaction::new().add_command(&["DEL", &lease.get_key()]);
+        if self.record.lease_id == lease.id && self.record.result.is_none() {
+            transaction = transaction.add_command(&["HDEL", RUNS_KEY, &self.description]);
+        }
+        self.execute_transaction(lease, transaction).await
+    }
+
+    /// Deletes the state of this run, and with `has_all_keys` also that of the runs whose keys it has replaced. Returns their ids.
+    pub async fn finish(&self, lease: &Lease, has_all_keys: bool) -> anyhow::Result<Vec<u64>> {
+        let is_obsolete = |record: &RunRecord| {
+            record.result.is_none()
+                || has_all_keys && record.slots.iter().all(|slots| self.record.contains_slots(slots))
+        };
+        let obsolete_runs = self.overlapping.iter().filter(|(_, record)| is_obsolete(record));
+        let (mut transaction, mut ids) =
+            (Transaction::new().add_command(&["DEL", &lease.get_key()]), Vec::new());
+        for (description, record) in obsolete_runs.chain([(&self.description, &self.record)]) {
+            transaction = transaction.add_command(&["HDEL", RUNS_KEY, description]);
+            ids.push(record.id);
+        }
+        for partition in self.fetch_finished_partitions().await? {
+            transaction = transaction.add_command(&["HDEL", PROGRESS_KEY, &partition.to_string()]);
+        }
+        self.execute_transaction(lease, transaction).await.map(|()| ids)
+    }
+
+    async fn execute_transaction(&self, lease: &Lease, transaction: Transaction) -> anyhow::Result<()> {
+        let client = Client::new(self.client.get_config().clone());
+        let write = async {
+            let reply = client.execute_transaction(&transaction).await?.reply;
+            let error = reply.as_array().unwrap_or_default().iter().find_map(rushkv_resp::Reply::as_error);
+            error.map_or(Ok(()), |message| Err(anyhow::anyhow!("{}", String::from_utf8_lossy(message))))
+        };
+        lease.guard_writes(write).await.with_context(|| format!("cannot write {RUNS_KEY}"))
+    }
+}
