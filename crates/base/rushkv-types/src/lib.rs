@@ -36,7 +36,10 @@ pub use random::Random;
 pub use slot::{
     SLOT_COUNT, Slot, append_slot_suffix, compute_slot, get_hash_key, get_partition, get_slot_range,
 };
-pub use time::{CLOCK_ROUNDING_ERROR_MS, Duration, Instant, MAX_CLOCK_SKEW_MS, ManagerInstant, WallTime};
+pub use time::{
+    CLOCK_ROUNDING_ERROR_MS, Duration, Instant, MAX_CLOCK_SKEW_MS, ManagerInstant, WallTime,
+    compute_min_peer_duration,
+};
 pub use turn_share::{CLIENT_TIME_PER_TURN, LARGE_OUTPUT_BYTES, TurnShare};
 
 /// Returns the form in which the labels of hosts and zones are compared.

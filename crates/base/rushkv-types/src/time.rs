@@ -15,6 +15,12 @@ pub const MAX_CLOCK_SKEW_MS: WallTime = 100;
 /// The error of a comparison of two wall clocks, which is made of readings in whole milliseconds.
 pub const CLOCK_ROUNDING_ERROR_MS: WallTime = 3;
 
+/// Returns the least that another monotonic clock advances while one advances by `duration`. Each is within 10% of the true rate.
+#[inline]
+pub fn compute_min_peer_duration(duration: Duration) -> Duration {
+    duration / 11 * 9
+}
+
 /// A reading of one node's monotonic clock, in nanoseconds. The clock advances while the node is frozen.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Instant(pub u64);

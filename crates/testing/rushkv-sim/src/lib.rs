@@ -45,6 +45,7 @@ pub mod trace;
 mod turn_pool;
 mod upgrade;
 pub mod value_fuzzing;
+mod write_fence;
 
 use plan::Plan;
 use report::{RunReport, Violation};
@@ -66,7 +67,7 @@ pub fn run_recorded_plan(plan: &Plan, recording: Recording, recorder: &Recorder)
         None if let Some(standby) = &plan.standby => {
             simulation.run_standby_phases(plan, standby, (recording, recorder)).map(|()| None)
         }
-        None => match simulation.run_phases(plan) {
+        None => match simulation.run_phases(plan).and_then(|()| simulation.run_fence_phase(plan)) {
             Err(Violation {
                 kind: report::ViolationKind::Availability | report::ViolationKind::Convergence,
                 ..

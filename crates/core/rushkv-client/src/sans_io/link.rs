@@ -195,7 +195,8 @@ impl Link {
     }
 
     pub fn finish_handshake(&mut self, now: Instant) {
-        (self.state, self.clock) = (LinkState::Ready, ConnectionClock::new(Duration::ZERO, now));
+        self.state = LinkState::Ready;
+        self.clock.record_report(Duration::ZERO, now);
         (self.failure_count, self.has_refused_credentials) = (0, false);
         self.last_ping_at = now;
         if self.is_subscribed {
@@ -234,7 +235,7 @@ impl Link {
         self.state = LinkState::Disconnected;
         self.generation = self.generation.wrapping_add(1);
         self.flush_count += 1;
-        (self.pacer, self.window, self.load, self.large_call_tag) = Default::default();
+        (self.pacer, self.window, self.load, self.large_call_tag, self.clock) = Default::default();
         (self.input, self.output, self.output_offset) = (Vec::new(), Vec::new(), 0);
         (self.is_blocked, self.sent_count, self.probe_started_at) = (false, 0, None);
         self.failure_count = self.failure_count.saturating_add(1);

@@ -6,7 +6,6 @@ use rushkv_types::{Epoch, Instant, Version, get_partition};
 
 use super::calls::{CallIndex, Phase};
 use super::link::LinkState;
-use super::write_deadlines::ConnectionClock;
 use super::{CallReply, CallResult, ClientCore, PartitionState, ServerIndex};
 use crate::error::get_error_code;
 use crate::{Cause, is_retryable_error};
@@ -156,7 +155,7 @@ impl<Token> ClientCore<Token> {
                     }
                 }
                 ServerFrame::ConnectionTime(time) => {
-                    self.links[server as usize].clock = ConnectionClock::new(time, now)
+                    self.links[server as usize].clock.record_report(time, now)
                 }
                 ServerFrame::Load(load) => self.handle_load(now, server, load),
                 ServerFrame::Pong(wall_time, version) => {

@@ -161,6 +161,7 @@ impl<Token> ClientCore<Token> {
             if link.check_timeout(now, self.settings.connection_timeout, min_timeout) {
                 self.abort_connection(now, server, "the server does not answer");
             } else if link.write_due_ping(now, min_timeout, has_late_call)
+                || link.clock.write_due_request(&mut link.output, now)
                 || link.needs_connection()
                 || !link.queue.is_empty()
             {

@@ -4,13 +4,14 @@
 //! old when it arrives, so the deadline is never late. See `journal/write-fence.md`.
 
 use rushkv_resp::native;
-use rushkv_types::{Duration, FeatureVersion, Instant};
+use rushkv_types::{Duration, FeatureVersion, Instant, compute_min_peer_duration};
 
 use super::calls::CallIndex;
 use super::{ClientCore, ServerIndex};
 
-/// The rates of two monotonic clocks differ by at most one part in this many.
-const DRIFT_DIVISOR: u32 = 1_000;
+/// For this long after a write, the client requests a report once per timeout of that write, or per minimum interval.
+const REFRESH_DURATION: Duration = Duration::from_secs(60);
+const MIN_REFRESH_INTERVAL: Duration = Duration::from_secs(1);
 /// A write keeps the previous deadline of its connection if that takes at most one part in this many of its time.
 const REUSE_DIVISOR: u32 = 16;
 
@@ -22,11 +23,27 @@ pub(super) struct ConnectionClock {
     received_at: Instant,
     /// The local time that the latest `Deadline` frame since that report stands for.
     sent_deadline: Option<Instant>,
+    /// The deadline and the timeout of the latest write that has had its own frame.
+    latest_write: Option<(Instant, Duration)>,
+    requested_at: Instant,
 }
 
 impl ConnectionClock {
-    pub fn new(reported_time: Duration, received_at: Instant) -> Self {
-        Self { reported_time, received_at, sent_deadline: None }
+    pub fn record_report(&mut self, reported_time: Duration, now: Instant) {
+        (self.reported_time, self.received_at, self.sent_deadline) = (reported_time, now, None);
+    }
+
+    /// Requests a report in `output` before the margin for drift leaves the next write too little time. Returns whether it did.
+    pub fn write_due_request(&mut self, output: &mut Vec<u8>, now: Instant) -> bool {
+        let is_due = self.latest_write.is_some_and(|(deadline, timeout)| {
+            now - deadline < REFRESH_DURATION
+                && now - self.received_at.max(self.requested_at) >= timeout.max(MIN_REFRESH_INTERVAL)
+        });
+        if is_due {
+            (self.requested_at, self.sent_deadline) = (now, None);
+            native::write_deadline(output, Duration::ZERO);
+        }
+        is_due
     }
 
     /// Appends a `Deadline` frame for the local time `deadline` to `output`, unless the previous one serves for a call of `duration`.
@@ -36,12 +53,9 @@ impl ConnectionClock {
             .sent_deadline
             .is_none_or(|sent| sent > deadline || (deadline - sent) > duration / REUSE_DIVISOR)
         {
-            self.sent_deadline = Some(deadline);
-            let elapsed = deadline - self.received_at;
-            native::write_deadline(
-                output,
-                self.reported_time.saturating_add(elapsed - elapsed / DRIFT_DIVISOR),
-            );
+            (self.sent_deadline, self.latest_write) = (Some(deadline), Some((deadline, duration)));
+            let elapsed = compute_min_peer_duration(deadline - self.received_at);
+            native::write_deadline(output, self.reported_time.saturating_add(elapsed));
         }
     }
 }

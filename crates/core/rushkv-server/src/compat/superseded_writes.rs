@@ -11,7 +11,7 @@ use std::ops::Range;
 
 use foldhash::fast::FixedState;
 use rushkv_types::driver::{ConnectionId, Host};
-use rushkv_types::{Duration, Instant, SLOT_COUNT, Slot, get_hash_key};
+use rushkv_types::{Duration, Instant, SLOT_COUNT, Slot, compute_min_peer_duration, get_hash_key};
 
 use crate::executor::request::{Destination, Operation, Request, RequestHeader};
 use crate::forwarding::tunnel::is_tunnel;
@@ -189,6 +189,7 @@ impl SupersededWrites {
         idle_duration: Duration,
         now: Instant,
     ) -> bool {
+        let idle_duration = compute_min_peer_duration(idle_duration);
         self.input_ends.get(&id).is_some_and(|end| now - end.reported_at + end.age >= idle_duration)
     }
 

@@ -12,7 +12,7 @@ use crate::executor::request::{Destination, Origin};
 use crate::forwarding::tunnel::is_tunnel;
 
 /// A client that writes learns the connection time this often, which bounds its margin for drift.
-const REPORT_INTERVAL: Duration = Duration::from_secs(1);
+const REPORT_INTERVAL: Duration = Duration::from_millis(500);
 /// A later deadline counts as this one, so that it overflows no time.
 const MAX_DEADLINE: Duration = Duration::from_secs(1 << 30);
 

@@ -1,5 +1,6 @@
 //! A write whose client has got `UNCERTAIN` or has closed takes no effect after a later command, whatever its origin.
 
+use rushkv_check::history::Outcome;
 use rushkv_sim::driver::{Endpoint, LinkEffect, MICROSECOND};
 use rushkv_sim::plan::{FaultKind, Plan};
 use rushkv_types::driver::ConnectionId;
@@ -96,9 +97,16 @@ fn read_waits_for_a_logged_uncertain_flush() {
     assert_eq!(script.execute_in_session(session, "GET {a}"), "null");
 }
 
-/// Returns a script whose auditor gives up on a call after 1 s, and a session at the primary. `{s}:a` is `old`.
+/// Sends `command` from the auditor, and runs until its call timeout of 15 s has made it uncertain.
+fn submit_uncertain_write(script: &mut Script, command: &str) {
+    let write = script.submit_command(command);
+    script.run_for(15_010);
+    assert_eq!(script.simulation.clients.get_outcome(write), Some(&Outcome::Uncertain));
+}
+
+/// Returns a script whose servers wait for a commit for longer than the auditor, and a session at the primary. `{s}:a` is `old`.
 fn start_native_cluster(seed: u64) -> (Script, ConnectionId) {
-    let mut script = Script::start_cluster(seed, |plan| plan.load.call_timeout_ms = 1_000);
+    let mut script = Script::start_cluster(seed, |plan| plan.tuning.write_timeout_ms = 30_000);
     script.execute_command("SET {s}:a old");
     let session = script.open_session(script.get_primary());
     (script, session)
@@ -110,9 +118,8 @@ fn uncertain_native_write_does_not_take_effect_after_a_write_of_another_client()
         let (mut script, session) = start_native_cluster(seed);
         let (auditor, primary) = (script.get_auditor(), script.get_primary());
         script.simulation.world.clocks.iter_mut().for_each(|clock| clock.wall_offset_ms -= 30_000);
-        script.impair_link(&[auditor], &[primary], LinkEffect::Hold, 1_100);
-        let write = script.submit_command("SET {s}:a uncertain");
-        script.wait_until(|script| script.is_finished(write));
+        script.impair_link(&[auditor], &[primary], LinkEffect::Hold, 15_100);
+        submit_uncertain_write(&mut script, "SET {s}:a uncertain");
         assert_eq!(script.execute_in_session(session, "SET {s}:a new"), "OK");
         script.run_for(3_000);
         assert_eq!(script.execute_in_session(session, "GET {s}:a"), "new");
@@ -123,9 +130,8 @@ fn uncertain_native_write_does_not_take_effect_after_a_write_of_another_client()
 fn read_of_another_client_waits_for_a_logged_uncertain_native_write() {
     for seed in 1..=4 {
         let (mut script, session) = start_native_cluster(seed);
-        script.inject_fault(&script.get_members()[1..], FaultKind::Freeze, 2_000);
-        let write = script.submit_command("SET {s}:a uncertain");
-        script.wait_until(|script| script.is_finished(write));
+        script.inject_fault(&script.get_members()[1..], FaultKind::Freeze, 16_000);
+        submit_uncertain_write(&mut script, "SET {s}:a uncertain");
         assert_eq!(script.execute_in_session(session, "GET {s}:a"), "uncertain");
     }
 }
