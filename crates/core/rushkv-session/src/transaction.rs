@@ -37,6 +37,8 @@ pub struct Transaction<WatchState> {
     frames: Vec<u8>,
     command_count: usize,
     has_keys: bool,
+    /// Whether a queued command other than `PUBLISH` has keys.
+    has_data_keys: bool,
     /// Whether a queued command [involves pub/sub](rushkv_commands::CommandSpec::involves_pubsub), and whether one is `PUBLISH`.
     pub(crate) may_publish: bool,
     has_publish: bool,
@@ -69,6 +71,11 @@ impl<WatchState: Default> Transaction<WatchState> {
     /// Returns whether a queued command has keys.
     pub fn has_keys(&self) -> bool {
         self.has_keys
+    }
+
+    /// Returns whether only the channels of `PUBLISH` give the transaction a slot. A watch that it has lost can be in any other.
+    pub fn is_bound_by_channels(&self) -> bool {
+        self.has_publish && !self.has_data_keys && !self.has_watches()
     }
 
     /// Returns each watched key with its version.
@@ -119,7 +126,9 @@ impl<WatchState: Default> Transaction<WatchState> {
             self.frames.extend_from_slice(frame);
             self.has_keys = self.has_keys || !command.get_keys().is_empty();
             self.may_publish |= command.spec.involves_pubsub;
-            self.has_publish |= command.spec.name == "publish";
+            let is_publish = command.spec.name == "publish";
+            self.has_publish |= is_publish;
+            self.has_data_keys = self.has_data_keys || !is_publish && !command.get_keys().is_empty();
         }
         Ok(())
     }

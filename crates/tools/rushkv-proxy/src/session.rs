@@ -239,7 +239,9 @@ impl Session {
                 && self.is_authenticated();
         }
         match self.state.transaction.as_deref() {
-            Some(transaction) if command.spec.name == "exec" => is_exclusive_transaction(transaction),
+            Some(transaction) if command.spec.name == "exec" => {
+                is_exclusive_transaction(transaction, self.watches.has_checked_partitions)
+            }
             _ => needs_earlier_replies(command),
         }
     }

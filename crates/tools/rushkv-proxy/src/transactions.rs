@@ -14,9 +14,10 @@ use super::session::Session;
 
 pub type Transaction = rushkv_session::Transaction<()>;
 
-/// Returns whether `transaction` cannot be part of a batch, because it has watches or no slot.
-pub fn is_exclusive_transaction(transaction: &Transaction) -> bool {
-    !transaction.is_aborted() && (transaction.has_watches() || !transaction.has_keys())
+/// Returns whether `transaction` cannot be part of a batch, because it has watches or no slot, or needs a check of all partitions.
+pub fn is_exclusive_transaction(transaction: &Transaction, has_checked_partitions: bool) -> bool {
+    let needs_check = transaction.is_bound_by_channels() && !has_checked_partitions;
+    !transaction.is_aborted() && (transaction.has_watches() || !transaction.has_keys() || needs_check)
 }
 
 /// Returns the slots of the keys of `transaction`, and whether it writes.
@@ -76,8 +77,9 @@ impl Session {
         client: &Client,
         transaction: Box<Transaction>,
     ) -> CommandResult {
+        let is_bound_by_channels = transaction.is_bound_by_channels();
         let request = self.split_transaction(*transaction)?;
-        if !request.has_keys() && !self.watches.has_checked_partitions {
+        if (!request.has_keys() || is_bound_by_channels) && !self.watches.has_checked_partitions {
             let keyspace = Keyspace::open(client).await?;
             let check = self.watches.check_partitions(&keyspace);
             self.backends.fan_out_limiter.run_command(keyspace.get_partition_count(), check).await?;

@@ -108,13 +108,15 @@ impl Server {
         }
     }
 
-    /// Executes the validated commands in `frames`, which have no keys, as a transaction.
+    /// Executes the validated commands in `frames`, which have no keys other than channels, as a transaction.
     pub(crate) fn submit_keyless_transaction(&mut self, host: &mut dyn Host, origin: Origin, frames: &[u8]) {
         let protocol =
             self.clients.get_connection(origin.connection).expect("a task has a connection").session.protocol;
         let submit = |commands: &[Command<'_>]| {
             let submission = Submission::new(origin, Operation::Transaction(Version::MAX), frames, commands);
-            self.submit_commands(host, None, Submission { protocol, ..submission })
+            let slot =
+                self.validate_commands(self.get_identity(origin.connection), Watches::default(), commands)?;
+            self.submit_commands(host, slot, Submission { protocol, ..submission })
         };
         if let Err(error) = visit_commands(frames, submit).flatten() {
             self.send_error(host, origin, error);
@@ -227,7 +229,9 @@ pub(crate) fn run_exec(
     let (frames, watches) = (transaction.get_frames(), transaction.get_watches());
     visit_commands(frames, |commands| {
         let slot = server.validate_commands(call.caller.identity, watches, commands)?;
-        if slot.is_none() {
+        if slot.is_none()
+            || transaction.is_bound_by_channels() && !server.get_caller(call).has_checked_watches
+        {
             return run_keyless_transaction(server, call, frames.to_vec());
         }
         let operation = Operation::Transaction(transaction.partition_version.unwrap_or(Version::MAX));

@@ -176,6 +176,19 @@ fn user_cannot_fail_the_transactions_of_another() {
 }
 
 #[test]
+fn transaction_that_only_publishes_fails_once_after_its_lost_watch_has_failed() {
+    let directory = create_memory_directory();
+    let (cluster, credentials) = start_cluster_with_user(directory.path(), &["other", "--role", "read-only"]);
+    let proxy = Proxy::start(&cluster, &["--plaintext", "--credentials", &format!("{credentials}/node")]);
+    let connect_client = || connect_as_user(&proxy.address, &credentials, "default");
+    close_connection(watch_and_change_key(connect_client(), "a"));
+    let mut client = connect_client();
+    let commands = ["MULTI", "PUBLISH channel message", "EXEC"];
+    let replies = [(); 2].map(|()| client.execute_pipeline(&commands).pop().unwrap());
+    assert!(replies[0].starts_with(REFUSAL) && replies[1] == "[0]", "{replies:?}");
+}
+
+#[test]
 fn transaction_without_writes_of_a_read_only_user_fails_once_after_its_lost_watch_has_failed() {
     let directory = create_memory_directory();
     let (cluster, credentials) =

@@ -1,5 +1,5 @@
 //! The check of a transaction without keys and watches. An empty transaction after `WATCH` validates earlier reads, and after the loss of
-//! the watch it names no slot.
+//! the watch it names no slot. One that only publishes names the slot of a channel instead.
 //!
 //! The first one of a session is checked in all partitions. A later one can only continue a watch whose library has followed a new
 //! primary, so it is checked in the partitions of this server, and not at all in the proxy.

@@ -178,7 +178,12 @@ impl PartitionWatches {
                 _ if is_unrelated => return None,
                 // The sweep has not noticed this loss yet.
                 Owner::Connection(connection) if !is_connected(connection) => Conflict::Refuse,
-                _ if session.connected_at > entry.updated_at + RECONNECT_TIMEOUT => return None,
+                // A connection that appears open may have been lost at any time until now.
+                Owner::Unknown | Owner::None
+                    if session.connected_at > entry.updated_at + RECONNECT_TIMEOUT =>
+                {
+                    return None;
+                }
                 Owner::None => Conflict::Refuse,
                 _ if session.is_forwarded || session.connected_at >= opened_at => Conflict::AwaitThenRefuse,
                 _ => Conflict::AwaitThenAdmit,
