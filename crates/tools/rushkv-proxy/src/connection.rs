@@ -138,6 +138,8 @@ struct Connection<Stream> {
     waiting_since: Instant,
     /// Whether the client has waited since then for a request without a reply timeout.
     is_wait_unlimited: bool,
+    /// Ends no later than the reply timeout, while a pipeline with a write has calls.
+    reply_timer: Option<Pin<Box<Sleep>>>,
     /// The latest time at which the connection had output.
     replied_at: Instant,
     /// When the client last restarted the reply timeout of the calls.
@@ -171,6 +173,7 @@ pub async fn serve_connection(
         pipeline_duration: PipelineDuration::default(),
         waiting_since: read_clock(),
         is_wait_unlimited: false,
+        reply_timer: None,
         replied_at: Instant::ZERO,
         progress_reported_at: Instant::ZERO,
         admission: Admission::default(),
@@ -180,6 +183,12 @@ pub async fn serve_connection(
     let result = connection.serve_requests().await;
     // This records the loss of an open watch, which must precede the reconnect that the close causes.
     drop(connection.session);
+    // A reset could destroy the error that an evicted subscriber has got.
+    if result.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::ConnectionAborted) {
+        drop(connection.stop_listener);
+        timeout(LINGER_TIMEOUT, connection.socket.shut_down_output()).await??;
+        return connection.socket.discard_input(LINGER_TIMEOUT).await;
+    }
     result?;
     let awaits_delivery = connection.is_stopping && !connection.socket.is_output_delivered()?;
     connection.socket.shut_down_output().await?;
@@ -381,6 +390,20 @@ impl<Stream: AsyncRead + AsyncWrite + Unpin> Connection<Stream> {
         let is_exclusive = matches!(stop, Stop::Exclusive(request) if !request.can_block);
         self.is_wait_unlimited =
             !has_write && !self.socket.is_write_blocked && (is_exclusive || !requests.is_empty());
+        self.reply_timer.take_if(|timer| timer.is_elapsed());
+        // The timer is not reset for each reply, which would cost more than one needless pass per timeout.
+        if has_write
+            && self.reply_timer.is_none()
+            && !requests.is_empty()
+            && let Some(client) = &self.session.client
+            && let Some(remaining) = client.reply_timeout
+        {
+            if remaining.is_zero() {
+                requests.expire_calls(client);
+            }
+            let delay = if remaining.is_zero() { PROGRESS_REPORT_INTERVAL } else { remaining };
+            self.reply_timer = Some(Box::pin(sleep(delay)));
+        }
     }
 
     /// Gives the next calls the rest of the reply timeout, if they may share a pipeline with a write. `is_waiting` states that
@@ -653,6 +676,8 @@ impl<Stream: AsyncRead + AsyncWrite + Unpin> Connection<Stream> {
             }
             has_progress |= spare_memory.as_mut().is_some_and(|wait| wait.as_mut().poll(context).is_ready());
             has_progress |= check_timer.as_mut().is_some_and(|timer| timer.as_mut().poll(context).is_ready());
+            has_progress |=
+                self.reply_timer.as_mut().is_some_and(|timer| timer.as_mut().poll(context).is_ready());
             has_progress |= self.stop_listener.is_stopping() != self.is_stopping;
             // The batches that have waited for more input must start if there is none.
             has_progress |= std::mem::take(&mut self.has_unread_input);

@@ -213,6 +213,11 @@ impl Requests {
         has_memory
     }
 
+    /// Lets the unfinished calls time out that were sent without a reply timeout.
+    pub fn expire_calls(&self, client: &Client) {
+        client.expire_batches(&self.sender);
+    }
+
     /// Lets the batch of the oldest request time out for `reason`, unless it has been sent.
     #[cold]
     fn fail_oldest_batch(&mut self, reason: &str) {

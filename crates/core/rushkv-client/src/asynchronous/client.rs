@@ -158,6 +158,12 @@ impl Client {
         self.submit_call(request, Responder::Batch(sender.clone(), id))
     }
 
+    /// Applies [`crate::ClientCore::expire_untimed_calls`] to the batches whose results go to `sender`.
+    pub fn expire_batches(&self, sender: &BatchSender) {
+        let is_selected = |responder: &Responder| matches!(responder, Responder::Batch(other, _) if other.same_channel(sender));
+        self.driver.lock_core().expire_untimed_calls(is_selected, &mut send_response)
+    }
+
     fn submit_call(&self, request: Request<'_>, responder: Responder) -> Option<Envelope> {
         let request = Request { reply_timeout: request.reply_timeout.or(self.reply_timeout), ..request };
         let result =

@@ -65,6 +65,10 @@ impl Connection {
         encode_request(&mut request, &[CLUSTER_COMMAND]);
         let cluster = match decode_reply(&connection.exchange_bytes(&request, 1).await?)? {
             Reply::Simple(text) => String::from_utf8_lossy(&text).parse().ok(),
+            // The server has closed the connection, so the next exchange would hide the reason.
+            Reply::Error(message) if message.starts_with(b"ERR max number of clients") => {
+                return Err(io::Error::other(String::from_utf8_lossy(&message)));
+            }
             _ => None,
         };
         Ok((connection, cluster))

@@ -270,6 +270,27 @@ impl<Token> CallTable<Token> {
         self.sharing_count += 1;
     }
 
+    /// Removes the tokens that `is_selected` accepts from a shared read, except the last that it has.
+    pub fn detach_sharing_reads(
+        &mut self,
+        index: CallIndex,
+        is_selected: impl Fn(&Token) -> bool,
+    ) -> Vec<Token> {
+        let Entry { owner: Some(Owner::Caller(owner)), sharing_tokens, .. } =
+            &mut self.entries[index as usize]
+        else {
+            return Vec::new();
+        };
+        if is_selected(owner)
+            && let Some(other) = sharing_tokens.iter_mut().find(|token| !is_selected(token))
+        {
+            std::mem::swap(owner, other);
+        }
+        let tokens: Vec<_> = sharing_tokens.extract_if(.., |token| is_selected(token)).collect();
+        self.sharing_count -= tokens.len();
+        tokens
+    }
+
     pub fn count_sharing_reads(&self, index: CallIndex) -> usize {
         self.entries[index as usize].sharing_tokens.len()
     }

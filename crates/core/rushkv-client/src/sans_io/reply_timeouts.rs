@@ -6,7 +6,7 @@ use rushkv_resp::native::DOUBTFUL_EXPIRY_REASON;
 use rushkv_types::{Duration, Instant};
 
 use super::calls::CallIndex;
-use super::{CallResult, ClientCore};
+use super::{CallError, CallResult, Cause, ClientCore};
 
 /// The time that every request gets for its reply, also after a freeze of the process that waits for it.
 pub const MIN_REPLY_TIMEOUT: Duration = Duration::from_millis(200);
@@ -25,6 +25,26 @@ impl<Token> ClientCore<Token> {
     /// Restarts the reply timeout of the calls of the flow `id`, whose own caller has just got a reply.
     pub fn record_progress(&mut self, now: Instant, id: u64) {
         self.reply_timeouts.progress_times.insert(id, now);
+    }
+
+    /// Ends the reply timeout of the calls that have none and whose token satisfies `is_selected`, because they delay the reply
+    /// to a later write. They fail at the next check. A read that other callers share continues for those.
+    pub fn expire_untimed_calls(
+        &mut self,
+        is_selected: impl Fn(&Token) -> bool,
+        complete: &mut impl FnMut(Token, CallResult<'_>),
+    ) {
+        let is_untimed = |&index: &CallIndex| self.calls.get_call(index).reply_timeout.is_none();
+        for index in self.calls.iter_calls().filter(is_untimed).collect::<Vec<_>>() {
+            for token in self.calls.detach_sharing_reads(index, &is_selected) {
+                let cause =
+                    Cause::TimedOut("a later write awaits its reply (see --reply-timeout)".to_owned());
+                complete(token, Err(CallError::NotApplied(cause)));
+            }
+            if self.calls.get_token(index).is_some_and(&is_selected) {
+                self.calls.get_call_mut(index).reply_timeout = Some(Duration::ZERO);
+            }
+        }
     }
 
     /// Fails the calls whose reply timeout has elapsed.

@@ -110,6 +110,7 @@ struct SentRequest {
     reply_kind: ReplyKind,
     frame: Vec<u8>,
     timeout_at: Instant,
+    started_at: Instant,
     sent_at: Instant,
 }
 
@@ -196,7 +197,15 @@ impl Server {
         let frame = encode_frame(FrameKind::KeyScan, &message);
         let (reply_kind, timeout_at, sent_at) =
             (ReplyKind::Page, self.now + self.settings.hold_timeout, self.now);
-        let request = SentRequest { connection, partition, reply_kind, frame, timeout_at, sent_at };
+        let request = SentRequest {
+            connection,
+            partition,
+            reply_kind,
+            frame,
+            timeout_at,
+            started_at: sent_at,
+            sent_at,
+        };
         self.transmit_request(host, request_id, request);
     }
 
@@ -218,7 +227,15 @@ impl Server {
             PartitionOperation::Flush { .. } => ReplyKind::Status,
         };
         let (timeout_at, sent_at) = (self.now + timeout, self.now);
-        let request = SentRequest { connection, partition, reply_kind, frame, timeout_at, sent_at };
+        let request = SentRequest {
+            connection,
+            partition,
+            reply_kind,
+            frame,
+            timeout_at,
+            started_at: sent_at,
+            sent_at,
+        };
         self.transmit_request(host, request_id, request);
     }
 
@@ -240,8 +257,18 @@ impl Server {
 
     /// Repeats or ends the requests that have no reply.
     pub(crate) fn retransmit_forwarded_scans(&mut self, host: &mut dyn Host) {
-        let is_due =
-            |_: &u64, request: &mut SentRequest| self.now - request.sent_at >= RETRANSMISSION_INTERVAL;
+        // The reply timeout of a flush starts with each of its batches.
+        let is_overdue = |request: &SentRequest| {
+            let origin = Origin::new_ordered(request.connection);
+            !matches!(request.reply_kind, ReplyKind::Status)
+                && self.reply_timeouts.is_overdue(&self.clients, origin, request.started_at)
+        };
+        let is_due = |_: &u64, request: &mut SentRequest| {
+            if is_overdue(request) {
+                request.timeout_at = self.now;
+            }
+            self.now >= request.timeout_at || self.now - request.sent_at >= RETRANSMISSION_INTERVAL
+        };
         let due_requests: Vec<_> = self.forwarded_scans.sent_requests.extract_if(.., is_due).collect();
         for (request_id, request) in due_requests {
             if self.now >= request.timeout_at {
@@ -261,6 +288,13 @@ impl Server {
         request: &SentRequest,
         reply: &[u8],
     ) {
+        // A library would repeat the whole pipeline.
+        let risks_resend = self.clients.risks_resend(Origin::new_ordered(request.connection), self.now);
+        let final_reply = reply
+            .strip_prefix(b"-TRYAGAIN")
+            .filter(|_| risks_resend)
+            .map(|reason| [b"-TIMEDOUT", reason].concat());
+        let reply = final_reply.as_deref().unwrap_or(reply);
         match request.reply_kind {
             ReplyKind::Page => self.handle_page_reply(host, request.connection, request_id, reply),
             ReplyKind::Count | ReplyKind::Status => {

@@ -75,7 +75,7 @@ impl ReplyTimeouts {
 
 impl Clients {
     /// Returns whether a late reply to the request of `origin` could make a library apply a write twice.
-    fn risks_resend(&self, origin: Origin, now: Instant) -> bool {
+    pub(crate) fn risks_resend(&self, origin: Origin, now: Instant) -> bool {
         origin.is_ordered()
             && (self.get_connection(origin.connection))
                 .is_some_and(|connection| connection.resend_risk.may_include_write(now))

@@ -925,6 +925,14 @@ mod tests {
     }
 
     #[test]
+    fn parked_write_follows_an_executed_read_but_not_itself() {
+        let (mut head, mut sequence) = (create_request(1), Sequence::default());
+        (head.is_write, head.header.origin.destination) = (true, Destination::Reserved(5));
+        sequence.set_head(Some(&head));
+        assert_eq!([4, 5].map(|index| sequence.has_write_after(Destination::Reserved(index))), [true, false]);
+    }
+
+    #[test]
     fn partitions_get_write_capacity_in_the_order_of_their_writes() {
         let mut waiting = WaitingRequests::new(1);
         for (partition, arrival) in [(0, 3), (0, 5), (1, 1), (1, 2), (1, 4)] {

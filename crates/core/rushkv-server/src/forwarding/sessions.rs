@@ -318,6 +318,7 @@ impl Server {
         let (mut reserved_bytes, mut deadline) = (0, Instant::NEVER);
         for id in self.forwarding.sessions.sessions.keys().copied().collect::<Vec<_>>() {
             self.deliver_forwarded_replies(host, id);
+            self.enforce_reply_timeout(id);
             if !self.send_forwarded_batches(id, &mut reserved_bytes) {
                 deadline = self.now;
             }
@@ -430,6 +431,16 @@ impl Server {
                 client.close_tunnels(host, self.now, "the client of a write has ended its input", |_| true);
                 client.core.abandon_calls(self.now, |token| token.connection == id);
             }
+        }
+    }
+
+    /// Extends the reply timeout to the calls that the connection `id` has sent before its pipeline had a write.
+    fn enforce_reply_timeout(&mut self, id: ConnectionId) {
+        if self.compute_reply_timeout(id).is_some_and(|timeout| timeout.is_zero()) {
+            let Sessions { sessions, clients, .. } = &mut self.forwarding.sessions;
+            let client = clients.get_mut(&sessions[&id].user).expect("a session has a client");
+            let complete = &mut |token, result: CallResult<'_>| complete_call(sessions, token, result);
+            client.core.expire_untimed_calls(|token| token.connection == id, complete);
         }
     }
 

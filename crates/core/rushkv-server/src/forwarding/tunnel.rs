@@ -18,6 +18,8 @@ use crate::frontend::connection::Identity;
 const WINDOW_BYTES: u64 = 256 << 10;
 /// The server end closes after this time without a frame, because the close of the client end may have been lost.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
+/// The same for the link of a pub/sub hub, which sends a heartbeat every second. Its registrations count as receivers until then.
+const LINK_IDLE_TIMEOUT: Duration = Duration::from_secs(4);
 /// The bit that separates the connection ids of tunnels from those of the driver.
 const TUNNEL_ID_FLAG: ConnectionId = 1 << 62;
 
@@ -228,9 +230,6 @@ impl Server {
     }
 
     fn accept_tunnel(&mut self, host: &mut dyn Host, tunnel: Tunnel, principal: &Principal) {
-        if self.clients.get_connection_count() >= self.settings.max_connections {
-            return tunnel.close_tunnel(host);
-        }
         // A duplicated frame can open a tunnel again, and must not get the replies of its former connection.
         let AcceptedTunnels { connections, accepted_count, .. } = &mut self.forwarding.accepted_tunnels;
         let id = TUNNEL_ID_FLAG | *accepted_count;
@@ -260,8 +259,13 @@ impl Server {
             return Instant::NEVER;
         }
         if self.now >= *next_check_at {
-            *next_check_at = self.now + IDLE_TIMEOUT;
-            for (_, (id, _)) in connections.extract_if(.., |_, (_, time)| self.now - *time >= IDLE_TIMEOUT) {
+            *next_check_at = self.now + LINK_IDLE_TIMEOUT / 4;
+            let is_idle = |_: &TunnelId, &mut (id, time): &mut (ConnectionId, Instant)| {
+                let is_link =
+                    self.clients.get_connection(id).is_some_and(|connection| connection.is_pubsub_link);
+                self.now - time >= if is_link { LINK_IDLE_TIMEOUT } else { IDLE_TIMEOUT }
+            };
+            for (_, (id, _)) in connections.extract_if(.., is_idle).collect::<Vec<_>>() {
                 self.clients.close_connection(host, id);
             }
         }

@@ -200,7 +200,7 @@ impl Clients {
         let Some(connection) = self.connections.remove(&id) else { return };
         self.memory.replace_charge(connection.charge, Charge::default());
         self.has_abandoned_requests |= connection.parked_count > 0;
-        if connection.link_bytes.is_some() || connection.session.subscriber.is_some() {
+        if connection.is_pubsub_link || connection.session.subscriber.is_some() {
             self.closed_pubsub_connections
                 .push((id, connection.session.subscriber.map(|subscriber| subscriber.id)));
         }
@@ -357,6 +357,8 @@ impl Clients {
         let is_read_delayed =
             !connection.is_native && self.scheduler.delays_read(id, &mut connection.schedule, now);
         let needs_memory = match connection.admission {
+            // A hub would replace its link after a silence, and miss messages. It has only one request in flight.
+            _ if connection.is_pubsub_link => false,
             Admission::Unneeded => self.memory.is_input_paused,
             Admission::Waiting(_) => true,
             Admission::Granted(_) => false,

@@ -134,8 +134,8 @@ pub(crate) struct Connection {
     pub progress: Progress,
     /// Held while the pub/sub hub has replies for the connection.
     pub hub_reservation: Option<ReplyIndex>,
-    /// The memory of the registered topics, if the connection is the link of a hub.
-    pub link_bytes: Option<usize>,
+    /// Whether the connection is the link of a hub.
+    pub is_pubsub_link: bool,
     pub pops: PopState,
     pub clock: ConnectionClock,
     pub resend_risk: ResendRisk,
@@ -202,11 +202,10 @@ impl Connection {
             - self.stalled_reply_bytes
     }
 
-    /// Returns the memory that the connection holds beside its requests and replies.
+    /// Returns the memory that the connection holds beside its requests and replies. Subscriptions have their own limit.
     pub(crate) fn get_state_bytes(&self) -> usize {
-        self.link_bytes.unwrap_or(0)
-            + self.pipelines.get_memory_bytes()
-            + self.session.get_memory_bytes()
+        self.pipelines.get_memory_bytes() + self.session.get_memory_bytes()
+            - self.session.subscriber.map_or(0, |subscriber| subscriber.status.subscription_bytes)
             + self
                 .session
                 .transaction

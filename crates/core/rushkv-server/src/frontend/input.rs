@@ -16,6 +16,7 @@ use crate::Server;
 use crate::admission::scheduler::Round;
 use crate::executor::execution::Submission;
 use crate::executor::request::{Destination, Operation, Origin, visit_commands};
+use crate::forwarding::tunnel::is_tunnel;
 use crate::frontend::connection::{Barrier, Connection, Identity};
 use crate::frontend::local::{CommandResult, needs_earlier_replies, needs_map};
 use crate::frontend::memory::Admission;
@@ -40,7 +41,8 @@ type Step = ControlFlow<Stop, usize>;
 
 impl Server {
     pub(crate) fn accept_connection(&mut self, host: &mut dyn Host, id: ConnectionId, address: &str) {
-        if self.clients.get_connection_count() >= self.settings.max_connections {
+        // The tunnels of other servers carry the requests of clients that those have admitted.
+        if self.clients.get_connection_count() >= self.settings.max_connections && !is_tunnel(id) {
             self.counters.rejected_connections += 1;
             host.write_client(id, b"-ERR max number of clients reached\r\n");
             return host.close_client(id);

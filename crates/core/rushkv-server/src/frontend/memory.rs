@@ -224,7 +224,7 @@ impl Connection {
     fn has_unadmitted_memory(&self) -> bool {
         (self.is_write_blocked || self.task.is_some() || self.barrier == Barrier::BlockingCommand)
             && !self.has_undelivered_write()
-            && self.link_bytes.is_none()
+            && !self.is_pubsub_link
     }
 }
 

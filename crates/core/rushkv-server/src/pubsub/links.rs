@@ -43,7 +43,7 @@ pub(crate) fn run_link(server: &mut Server, call: &mut Invocation<'_>) -> Comman
         registry.update_link(id, event_flags, counts, server.settings.client_buffer_bytes / 2);
     server.pubsub.receives_events = registry.has_notified_link();
     drop(registry);
-    server.get_caller(call).link_bytes = Some(0);
+    server.get_caller(call).is_pubsub_link = true;
     if !refused_indexes.is_empty() {
         call.host.count_event("server_subscription_refused");
         call.writer.write_raw(encode_refusal(&refused_indexes).as_bytes());

@@ -131,6 +131,19 @@ fn planned_change_loses_no_message_although_the_managers_are_slow() {
 }
 
 #[test]
+fn subscribers_of_a_failed_server_are_no_longer_counted() {
+    run_script(|script| {
+        let [primary, backup, _] = script.get_members();
+        let (publisher, subscriber) = (script.open_session(primary), script.open_session(backup));
+        script.execute_in_session(subscriber, "SUBSCRIBE news");
+        assert_eq!(script.execute_in_session(publisher, "PUBLISH news m"), "1");
+        script.inject_fault(&[backup], POWER_LOSS, 8_000);
+        script.run_for(6_000);
+        assert_eq!(script.execute_in_session(publisher, "PUBLISH news m"), "0");
+    });
+}
+
+#[test]
 fn subscription_replies_do_not_pass_an_earlier_error() {
     run_script(|script| {
         let session = script.open_session(script.get_primary());

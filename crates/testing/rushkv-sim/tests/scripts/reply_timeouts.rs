@@ -43,6 +43,40 @@ fn read_of_another_connection_does_not_pass_an_uncertain_write() {
     });
 }
 
+#[test]
+fn reply_timeout_covers_a_forwarded_read_a_count_and_a_scan() {
+    for (earlier_lines, later_lines) in
+        [("GET {t}", "INCR {t}"), ("INCR {t}", "RKV.DBSIZE"), ("INCR {t}", "SCAN 0")]
+    {
+        run_adjusted_script(
+            |plan| plan.topology.server_count = 4,
+            |script| {
+                let server = script.get_primary();
+                let session = script.open_session(server);
+                assert_eq!(script.execute_in_session(session, "SET {t} 0"), "OK");
+                script.inject_fault(&[server], FaultKind::Drain, 30_000);
+                script.wait_until(|script| !script.list_members().contains(&server));
+                script.run_for(20);
+                assert_eq!(script.execute_in_session(session, "INCR {t}"), "1");
+                script.cut_link(&[server], &script.list_members(), 6_000);
+                let start_time = script.simulation.world.now;
+                script.send_lines(session, earlier_lines);
+                script.run_for(20);
+                script.send_lines(session, later_lines);
+                for line in [earlier_lines, later_lines] {
+                    let reply = script.read_session_text(session);
+                    assert!(reply == "TIMEDOUT" || reply == "UNCERTAIN", "{line} got {reply}");
+                }
+                let duration_ms = (script.simulation.world.now - start_time) / MILLISECOND;
+                assert!(
+                    duration_ms < 3_500,
+                    "the replies to {earlier_lines} and {later_lines} took {duration_ms} ms"
+                );
+            },
+        );
+    }
+}
+
 /// Makes writes of 40 kB long requests, which keep their members.
 fn use_long_writes(plan: &mut Plan) {
     plan.tuning.page_elements = 2;

@@ -302,6 +302,33 @@ fn subscriber_is_disconnected_when_a_server_drops_the_messages_for_its_proxy() {
 }
 
 #[test]
+fn subscriptions_are_served_or_refused_at_the_client_limit() {
+    let extra_arguments = vec!["--server-option=max-clients=20".to_owned()];
+    let settings = ClusterSettings {
+        server_count: 3,
+        partition_count: 1,
+        extra_arguments,
+        ..ClusterSettings::default()
+    };
+    let cluster = TestCluster::start_without_failover(settings);
+    let partition = cluster.fetch_status().unwrap().partitions.remove(0);
+    let mut clients = vec![PlainClient::connect(&partition.primary)];
+    wait_for_reply(&mut clients[0], "PUBLISH news m", "0");
+    // The connection of `admin` may close late, and free its slot.
+    wait_until(TIMEOUT, || {
+        clients.extend((0..20).map(|_| PlainClient::connect(&partition.primary)));
+        let proxy = Proxy::start(&cluster, &[]);
+        let reply = proxy.connect().execute_command("SUBSCRIBE other");
+        anyhow::ensure!(reply.contains("max number of clients"), "SUBSCRIBE returned {reply}");
+        Ok(())
+    })
+    .unwrap();
+    let mut subscriber = subscribe_at(&partition.backups[0], "SUBSCRIBE news");
+    wait_for_reply(&mut clients[0], "PUBLISH news m", "1");
+    assert_eq!(subscriber.read_reply().unwrap(), "[message news m]");
+}
+
+#[test]
 fn channels_are_limited_by_the_key_prefixes_and_the_role() {
     let temporary_directory = tempfile::tempdir().unwrap();
     let directory = temporary_directory.path().join("credentials").display().to_string();

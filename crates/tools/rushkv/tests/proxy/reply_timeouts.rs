@@ -48,6 +48,26 @@ fn write_fails_at_the_reply_timeout_although_its_server_answers_other_calls() {
     assert!(start_time.elapsed().as_secs() < 15, "the write failed only at the call timeout");
 }
 
+#[test]
+fn reply_timeout_covers_the_requests_ahead_of_a_write() {
+    for (first_request, expected) in
+        [("GET stalled", "-TIMEDOUT"), ("RKV.ONCE stalled 1 INCR stalled", "-UNCERTAIN")]
+    {
+        let (proxy, calls) = start_mock_cluster(|call| {
+            call.commands.ends_with(b"counter\r\n").then(|| b"*1\r\n:1\r\n".to_vec())
+        });
+        let mut client = proxy.connect();
+        client.stream.write_all(format!("{first_request}\r\n").as_bytes()).unwrap();
+        calls.recv_timeout(TIMEOUT).unwrap();
+        client.stream.write_all(b"INCR counter\r\n").unwrap();
+        let reply = client.read_reply().unwrap();
+        assert!(
+            reply.starts_with(expected) && reply.contains("--reply-timeout"),
+            "{first_request} got {reply}"
+        );
+    }
+}
+
 /// Sends `request_count` copies of `request` to a server that needs 100 ms for each, and returns the replies. `{}` is their index.
 fn execute_slow_pipeline(library_name: Option<&str>, request: &str, request_count: usize) -> Vec<String> {
     let (proxy, _calls) = start_mock_cluster(|_| {

@@ -75,7 +75,7 @@ fn authenticate_caller(
         return Err("WRONGPASS invalid username-password pair or user is disabled.".into());
     };
     let connection = server.get_caller(call);
-    if (connection.session.subscriber.is_some() || connection.link_bytes.is_some())
+    if (connection.session.subscriber.is_some() || connection.is_pubsub_link)
         && connection.identity != Identity::User(user_index)
     {
         return Err(rushkv_session::USER_CHANGE_ERROR.into());
