@@ -215,6 +215,12 @@ pub trait Host {
         false
     }
 
+    /// Returns how many of the bytes written to `connection` the client's kernel has not acknowledged, or more. Returns `None` if that
+    /// is unknown at the moment, and after a failure.
+    fn count_unacknowledged_bytes(&self, _connection: ConnectionId) -> Option<usize> {
+        Some(0)
+    }
+
     /// Stops or resumes the delivery of [`Event::ClientData`] for `connection`.
     fn set_client_paused(&mut self, connection: ConnectionId, is_paused: bool);
 

@@ -105,6 +105,8 @@ pub struct RequestOptions<'a> {
     pub blocking_mode: BlockingMode,
     /// The epoch of the log entry, for a blocking pop whose items the server itself may have to put back.
     pub pop_epoch: Option<Epoch>,
+    /// Whether such a pop writes a receipt, which the server confirms or releases.
+    pub writes_receipt: bool,
     /// Without it, a script is refused.
     pub scripts: Option<ScriptAccess<'a>>,
     /// The buffer that holds all arguments, if a job can share it instead of copying them.
@@ -505,7 +507,10 @@ impl<'a> Execution<'a> {
             key_scope: None,
             script_slot: ScriptSlot::None,
         };
-        context.run_handler(command)?;
+        match self.options.writes_receipt && !command.requests_receipt() {
+            true => context.run_pop_with_receipt(command)?,
+            false => context.run_handler(command)?,
+        }
         context.check_output_size()
     }
 

@@ -43,6 +43,7 @@ pub struct OwnedRequest {
     protocol: Protocol,
     blocking_mode: BlockingMode,
     pop_epoch: Option<rushkv_types::Epoch>,
+    writes_receipt: bool,
     full_disk_error: Option<String>,
     has_lost_watch: bool,
     receiver_counter: Option<Arc<dyn ReceiverCounter>>,
@@ -89,6 +90,7 @@ impl OwnedRequest {
             protocol: request.protocol,
             blocking_mode: request.options.blocking_mode,
             pop_epoch: request.options.pop_epoch,
+            writes_receipt: request.options.writes_receipt,
             full_disk_error: request.options.full_disk_error.map(str::to_owned),
             has_lost_watch: request.options.has_lost_watch,
             receiver_counter: request.options.audience.counter.cloned(),
@@ -127,6 +129,7 @@ impl OwnedRequest {
         let options = RequestOptions {
             blocking_mode: self.blocking_mode,
             pop_epoch: self.pop_epoch,
+            writes_receipt: self.writes_receipt,
             scripts,
             buffer: None,
             full_disk_error: self.full_disk_error.as_deref(),

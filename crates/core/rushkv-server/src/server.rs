@@ -17,6 +17,7 @@ use crate::admin::slow_log::SlowLog;
 use crate::compat::forwarded_scans::ForwardedScans;
 use crate::compat::late_writes::ArrivalClock;
 use crate::compat::lost_watches::LostWatches;
+use crate::compat::pop_receipts::PopReceipts;
 use crate::compat::reply_timeouts::ReplyTimeouts;
 use crate::compat::scan_cursors::ScanCursors;
 use crate::compat::superseded_writes::SupersededWrites;
@@ -85,6 +86,7 @@ pub struct Server {
     pub(crate) reply_timeouts: ReplyTimeouts,
     pub(crate) superseded_writes: SupersededWrites,
     pub(crate) undelivered_items: UndeliveredItems,
+    pub(crate) pop_receipts: PopReceipts,
     pub(crate) topology: Topology,
     pub(crate) forwarding: Forwarding,
     pub(crate) scan_cursors: ScanCursors,
@@ -147,6 +149,7 @@ impl Server {
             reply_timeouts: ReplyTimeouts::default(),
             superseded_writes: SupersededWrites::default(),
             undelivered_items: UndeliveredItems::open(storage.disk)?,
+            pop_receipts: PopReceipts::default(),
             promoted_partitions: BTreeSet::new(),
             first_promoted_at: Instant::ZERO,
             admin_requests: create_hash_map(random.draw_u64()),
@@ -414,6 +417,7 @@ impl Server {
                 if self.store.has_overdraft_grant(ticket) {
                     self.waiting.record_progress(ticket, self.now);
                 }
+                self.resume_receipt_scan(ticket);
                 self.resume_loaded_request(host, ticket)
             }
             StoreEvent::KeysScanned(ticket, page) => self.finish_key_scan(host, ticket, page),
@@ -430,6 +434,7 @@ impl Server {
         self.process_notifications(host);
         // Held requests run before any new input, so that they get the write capacity that was just freed.
         self.resume_woken_share(host);
+        self.check_deliveries(host, id);
         self.handle_client_data(host, id, bytes)
     }
 
@@ -528,6 +533,10 @@ impl Server {
         }
     }
 
+    fn get_client_deadline(&self) -> Instant {
+        self.get_sweep_deadline().min(self.get_throttle_deadline()).min(self.get_receipt_deadline())
+    }
+
     fn get_sweep_deadline(&self) -> Instant {
         if self.has_waiting_request()
             || self.uncommitted.get_reply_count() > 0
@@ -601,6 +610,7 @@ impl Node for Server {
         self.resolve_orphaned_replies(host);
         self.sweep_timeouts(host);
         self.start_item_returns(host);
+        self.advance_pop_receipts(host);
         let export_deadline = self.exports.expire_idle(host, self.now);
         let phase_deadline = self.advance_phase(host);
         self.wake_answered_writes();
@@ -646,7 +656,7 @@ impl Node for Server {
             || self.clients.has_unflushed_output()
             || self.waiting.has_woken();
         let client_deadline =
-            self.get_sweep_deadline().min(self.clients.memory.stall_deadline).min(departure_deadline);
+            self.get_client_deadline().min(self.clients.memory.stall_deadline).min(departure_deadline);
         let deadline = replication_deadline
             .min(read_deadline)
             .min(store_deadline)
@@ -655,7 +665,6 @@ impl Node for Server {
             .min(reader_deadline)
             .min(watch_deadline)
             .min(forwarding_deadline)
-            .min(self.get_throttle_deadline())
             .min(client_deadline);
         let deadline = if has_more_work { self.now } else { deadline };
         if host.has_pending_input() {

@@ -26,8 +26,8 @@ pub(crate) fn encode_fragment(payload: &[u8], index: usize, fragment_count: usiz
 }
 
 /// Turns consecutive log entries into whole payloads.
-#[derive(Default)]
-pub(crate) struct FragmentJoiner {
+#[derive(Clone, Default)]
+pub struct FragmentJoiner {
     joined: Option<Vec<u8>>,
 }
 

@@ -63,6 +63,7 @@ pub use api::{
 pub use apply::apply_payloads;
 pub use export::ExportCursor;
 pub use export_details::export_details;
+pub use fragments::FragmentJoiner;
 pub use log_export::export_log;
 pub use memory_engine::MemoryEngine;
 pub use pages::{Page, PageCursor, WriteApplier, read_stored_time};

@@ -209,6 +209,10 @@ impl Host for RuntimeHost {
         self.clients.set_client_paused(connection, is_paused);
     }
 
+    fn count_unacknowledged_bytes(&self, connection: ConnectionId) -> Option<usize> {
+        self.clients.count_unacknowledged_bytes(connection)
+    }
+
     fn has_undelivered_output(&self, connection: ConnectionId) -> bool {
         self.clients.has_undelivered_output(connection)
     }

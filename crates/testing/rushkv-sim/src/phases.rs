@@ -17,6 +17,8 @@ use crate::simulation::Simulation;
 const WRONG_TIME_DEADLINE: Time = 60 * SECOND;
 /// The time within which a recoverable partition must serve.
 const SERVICE_DEADLINE: Time = 10 * SECOND;
+/// The timeout of a receipt, which a planned change of primary can restart, and the time for its dead letter.
+const RECEIPT_DEADLINE: Time = 30 * SECOND;
 /// The time within which a cluster without faults must become healthy. It covers readmission backoff.
 pub(crate) const CONVERGENCE_DEADLINE: Time = 120 * SECOND;
 /// The size of a `WRONGTYPE` error, which is the reply to most commands of the final reads.
@@ -126,9 +128,26 @@ impl Simulation {
         if plan.archive.is_some() {
             self.finish_archive(plan)?;
         }
+        self.run_audit_phase(plan)
+    }
+
+    fn run_audit_phase(&mut self, plan: &Plan) -> Result<(), Violation> {
         self.wait_for_agreed_time(plan)?;
+        self.wait_for_receipts()?;
         self.read_all_keys()?;
         self.check_client_history(plan)
+    }
+
+    /// Requires the items of every pop to be confirmed, returned or dead letters within [`RECEIPT_DEADLINE`].
+    fn wait_for_receipts(&mut self) -> Result<(), Violation> {
+        let find_receipt = |simulation: &Self| {
+            simulation.oracles.find_open_receipt().filter(|_| !simulation.oracles.ignores_replicas)
+        };
+        self.wait_until(self.world.now + RECEIPT_DEADLINE, |simulation| find_receipt(simulation).is_none())?;
+        find_receipt(self).map_or(Ok(()), |partition| {
+            let message = format!("nobody decides the items of an open receipt in partition {partition}");
+            Err(Violation::new(ViolationKind::Availability, None, message))
+        })
     }
 
     /// Requires `admin init` for the first `machine_count` machines to succeed within [`SERVICE_DEADLINE`].

@@ -243,6 +243,7 @@ impl Simulation {
         let machine = turn.machine;
         let stop_result = self.world.finish_turn(turn);
         self.oracles.check_turn(&mut self.world, &mut self.cluster, machine)?;
+        self.clients.record_receipt_effects(self.oracles.take_receipt_effects(), self.world.now);
         if let Some(server) = self.cluster.get_server(machine) {
             self.clients.record_item_returns(machine, server, self.world.now);
         }

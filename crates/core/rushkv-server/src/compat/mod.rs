@@ -7,6 +7,7 @@ pub(crate) mod input_ages;
 pub(crate) mod keyspace_scope;
 pub(crate) mod late_writes;
 pub(crate) mod lost_watches;
+pub(crate) mod pop_receipts;
 pub(crate) mod reply_timeouts;
 mod saved_returns;
 pub(crate) mod scan_cursors;

@@ -4,8 +4,9 @@
 //! arrives before the commit, the reply is withheld and a second write puts the items back. The same follows `UNCERTAIN`. A
 //! pop starts only after the earlier replies of its connection have been written, so its own is written at the commit.
 //!
-//! A return is repeated until a primary has accepted it or its [dead letter](ItemReturn::encode_dead_letter), also after this
-//! server has lost its role or its log, or has restarted. Only an operator can discard it, with `RKV.RETURNS`.
+//! A return is repeated until a primary answers it, also after this server has lost its role or its log, or has restarted. The
+//! [receipt](super::pop_receipts) of the pop keeps the items meanwhile. A pop before feature version 2 has none, so a refused return
+//! is followed by its [dead letter](ItemReturn::encode_dead_letter), which only an operator can discard, with `RKV.RETURNS`.
 
 use std::collections::BTreeMap;
 use std::ops::ControlFlow::{self, Break, Continue};
@@ -15,8 +16,9 @@ use rushkv_replication::WriteOutcome;
 use rushkv_resp::split_arguments;
 use rushkv_types::driver::{ConnectionId, Host, JobLane, JobOutput};
 use rushkv_types::storage::{Disk, StorageResult};
-use rushkv_types::{Duration, EntryId, FeatureVersion, Instant, PartitionId};
+use rushkv_types::{Duration, EntryId, FeatureVersion, Instant, PartitionId, Slot};
 
+use super::pop_receipts::FIRST_WRITE_ID;
 pub use super::saved_returns::SAVED_RETURNS_FILE_NAME;
 use super::saved_returns::{SavedReturn, read_returns, write_returns};
 use crate::Server;
@@ -27,11 +29,15 @@ use crate::frontend::clients::PEER_CONNECTION_ID;
 use crate::frontend::local::{CommandResult, Invocation, parse_integer_argument};
 
 /// The pause after an attempt that has failed.
-const RETRY_DELAY: Duration = Duration::from_millis(100);
+pub(super) const RETRY_DELAY: Duration = Duration::from_millis(100);
 /// A change of the unfinished returns is saved after this time. Most returns end sooner, and so need no file.
 const SAVE_DELAY: Duration = Duration::from_millis(100);
 /// The codes of the errors after which another attempt can succeed.
 const TRANSIENT_CODES: [&str; 5] = ["-TRYAGAIN ", "-MOVED ", "-TIMEDOUT ", "-UNCERTAIN ", "-CLUSTERDOWN "];
+
+pub(super) fn is_transient_error(reply: &[u8]) -> bool {
+    TRANSIENT_CODES.iter().any(|code| reply.starts_with(code.as_bytes()))
+}
 
 struct PendingReturn {
     partition: PartitionId,
@@ -216,14 +222,15 @@ impl Server {
         self.is_map_primary(partition) || self.replicator.get_feature_version() >= FeatureVersion::V1
     }
 
-    /// Returns whether a stopping server has finished its returns, or has tried for `hold_timeout` and saved them.
+    /// Returns whether a stopping server has finished its returns and confirmations, or has tried for `hold_timeout` and saved the returns.
     pub(crate) fn conclude_item_returns(&mut self, host: &mut dyn Host) -> bool {
         // These may be pops of closed connections.
         self.expire_uncommitted_replies(host, Instant::NEVER);
         let items = &mut self.undelivered_items;
         let deadline = *items.exit_deadline.get_or_insert(self.now + self.settings.hold_timeout);
         let is_saved = items.is_saved() || items.has_save_failed;
-        items.returns.is_empty() || self.now >= deadline && is_saved && !items.is_saving
+        (self.now >= deadline || !self.pop_receipts.has_unconfirmed_delivery())
+            && (items.returns.is_empty() || self.now >= deadline && is_saved && !items.is_saving)
     }
 
     /// Starts the due returns, the latest first, so that a list regains its order.
@@ -254,32 +261,46 @@ impl Server {
             pending.next_attempt_at = Instant::NEVER;
             let command = pending.encode_attempt(outcome);
             let slot = pending.item_return.slot;
-            let origin =
-                Origin { destination: Destination::Return(id), ..Origin::new_ordered(PEER_CONNECTION_ID) };
-            let result = visit_commands(&command, |commands| {
-                let submission = Submission::new(origin, Operation::Command, &command, commands);
-                self.submit_commands(host, Some(slot), submission)
-            });
-            if let Err(error) = result.flatten() {
-                self.send_error(host, origin, error);
-            }
+            self.submit_item_write(host, id, slot, &command);
         }
         self.undelivered_items.save_returns(host, self.now);
     }
 
+    /// Executes or forwards the encoded `command`. Its reply goes to [`Self::finish_item_return`] with `id`.
+    pub(super) fn submit_item_write(&mut self, host: &mut dyn Host, id: u64, slot: Slot, command: &[u8]) {
+        let origin =
+            Origin { destination: Destination::Return(id), ..Origin::new_ordered(PEER_CONNECTION_ID) };
+        let result = visit_commands(command, |commands| {
+            self.submit_commands(
+                host,
+                Some(slot),
+                Submission::new(origin, Operation::Command, command, commands),
+            )
+        });
+        if let Err(error) = result.flatten() {
+            self.send_error(host, origin, error);
+        }
+    }
+
     /// Handles the `reply` to an attempt of the return `id`.
     pub(crate) fn finish_item_return(&mut self, host: &mut dyn Host, id: u64, reply: &[u8]) {
+        if id >= FIRST_WRITE_ID {
+            return self.finish_receipt_write(host, id, reply);
+        }
         // An operator may have discarded it.
         let Some(mut pending) = self.undelivered_items.returns.remove(&id) else { return };
         if let Some(error) = reply.strip_prefix(b"-") {
-            let is_transient = TRANSIENT_CODES.iter().any(|code| reply.starts_with(code.as_bytes()));
-            if !is_transient && !std::mem::replace(&mut pending.is_dead_letter, true) {
+            if !is_transient_error(reply) && !std::mem::replace(&mut pending.is_dead_letter, true) {
                 let error = String::from_utf8_lossy(error.trim_ascii_end());
                 tracing::warn!(slot = pending.item_return.slot, %error, "cannot put back the items of a pop without a reply");
+                // The primary stores the dead letter if the pop has committed, also that of a standby after a switchover.
+                if pending.item_return.get_receipt_id().is_some() {
+                    return;
+                }
             }
             pending.next_attempt_at = self.now + RETRY_DELAY;
             self.undelivered_items.returns.insert(id, pending);
-        } else if pending.is_dead_letter {
+        } else if pending.is_dead_letter || reply == ItemReturn::DEAD_LETTER_REPLY {
             let key = pending.item_return.build_dead_letter_key().escape_ascii().to_string();
             tracing::warn!(key, "stored the items of a pop without a reply in a hash of dead letters");
             host.count_event("server_dead_letter_stored");

@@ -9,7 +9,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use rushkv_commands::{Command, PopSource};
+use rushkv_commands::{Command, ItemReturn, Pop};
 use rushkv_metrics::history::DelayCause;
 use rushkv_replication::WriteOutcome;
 use rushkv_types::driver::Host;
@@ -60,7 +60,7 @@ struct UncommittedReply {
     reported_version: Version,
     /// Whether the request is a blocking command, whose client expects a long wait.
     can_block: bool,
-    pop_source: Option<PopSource>,
+    pop: Option<Pop>,
     received_at: Instant,
     executed_at: Instant,
     /// The adjusted time from which another process may report the write as uncertain.
@@ -75,6 +75,11 @@ impl UncommittedReply {
         size_of::<Self>()
             + if self.bytes.spilled() { self.bytes.len() } else { 0 }
             + self.publications.as_ref().map_or(0, |each| each.memory_bytes)
+    }
+
+    /// Returns the write that undoes this pop, if it has taken items.
+    fn build_return(&self) -> Option<ItemReturn> {
+        self.pop?.build_return(&self.bytes, self.reported_version)
     }
 
     /// Returns the entry whose outcome this reply shares after a demotion.
@@ -162,11 +167,12 @@ impl Server {
             is_stalled: false,
             reported_version,
             can_block,
-            pop_source: request
+            pop: request
                 .commands
                 .first()
                 .filter(|_| can_block && header.origin.is_ordered())
-                .and_then(Command::get_pop_source),
+                .and_then(Command::get_pop_source)
+                .map(|source| Pop { source, has_receipt: self.pop_receipts.has_receipt(request) }),
             received_at: header.received_at,
             executed_at: self.now,
             uncertain_at: compute_uncertain_time(header),
@@ -358,10 +364,7 @@ impl Server {
         let is_received =
             outcome == WriteOutcome::Committed && !self.has_client_left(host, reply.origin.connection);
         let precedes_finalization = self.replicator.get_feature_version() < FeatureVersion::V1;
-        let item_return = reply
-            .pop_source
-            .filter(|_| !is_received)
-            .and_then(|source| source.build_return(&reply.bytes, reply.reported_version));
+        let item_return = if is_received { None } else { reply.build_return() };
         item_return
             .map(|item_return| {
                 self.undelivered_items.add_return(partition, entry, item_return, precedes_finalization)
@@ -380,7 +383,7 @@ impl Server {
         self.uncommitted.reply_count -= 1;
         self.waiting.remove_uncommitted_reply(reply.origin, partition);
         self.log_committed_request(reply.origin.connection, &reply.summary);
-        let is_withheld = reply.pop_source.is_some() && self.withhold_items(host, partition, reply, outcome);
+        let is_withheld = reply.pop.is_some() && self.withhold_items(host, partition, reply, outcome);
         let hold =
             (reply.publications.as_ref().filter(|_| outcome == WriteOutcome::Committed)).and_then(|each| {
                 self.release_publications(host, partition, reply.dependency.get_version(), each)
@@ -421,6 +424,9 @@ impl Server {
                 );
                 self.send_error(host, reply.origin, message);
             }
+        }
+        if !is_withheld && let Some(receipt) = reply.build_return().and_then(|each| each.get_receipt_id()) {
+            self.begin_delivery(reply.origin, receipt);
         }
     }
 }

@@ -299,7 +299,10 @@ impl Server {
         }
         let wait =
             self.execute_operation(host, request, sees_pending || self.follows_uncertain_write(*partition));
-        if is_write && wait.is_none() {
+        if is_write
+            && wait.is_none()
+            && !matches!(request.commands, [command] if command.changes_only_receipt())
+        {
             self.superseded_writes.record_write(host, request, self.now);
         }
         let is_held = matches!(wait, Some(Wait::WriteCapacity(_) | Wait::LearnerPacing(..)));
@@ -408,6 +411,8 @@ impl Server {
                     blocking_mode,
                     pop_epoch: (blocking_mode != BlockingMode::Disabled)
                         .then(|| self.replicator.get_map().partitions[partition].primary_epoch),
+                    writes_receipt: blocking_mode != BlockingMode::Disabled
+                        && self.pop_receipts.has_receipt(original),
                     scripts,
                     buffer: original.buffer,
                     full_disk_error: full_disk_error.as_deref(),

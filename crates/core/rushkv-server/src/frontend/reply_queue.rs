@@ -109,6 +109,10 @@ pub(crate) struct ReplyQueue {
     sendable: Vec<u8>,
     /// The length of the prefix of the first buffer that the driver has accepted.
     sent_bytes: usize,
+    /// The number of bytes that the driver has ever accepted.
+    sent_offset: u64,
+    /// Whether the client has not acknowledged a reply with popped items. A close would hide whether it does.
+    pub has_unacknowledged_pop: bool,
     reservations: VecDeque<Reservation>,
     first_index: ReplyIndex,
     /// The concatenated trailing replies of all reservations.
@@ -229,6 +233,7 @@ impl ReplyQueue {
     /// Drops the first `byte_count` bytes of [`Self::get_sendable`].
     pub(crate) fn consume_sendable(&mut self, byte_count: usize) {
         self.sent_bytes += byte_count;
+        self.sent_offset += byte_count as u64;
         if !self.sealed.is_empty() {
             if let Some(buffer) = self.sealed.pop_front_if(|buffer| buffer.bytes.len() == self.sent_bytes) {
                 self.charged_sealed_bytes -= buffer.charged_bytes;
@@ -241,6 +246,16 @@ impl ReplyQueue {
             self.sendable.drain(..self.sent_bytes);
             self.sent_bytes = 0;
         }
+    }
+
+    /// Returns the number of bytes that the driver has ever accepted.
+    pub(crate) fn get_sent_offset(&self) -> u64 {
+        self.sent_offset
+    }
+
+    /// Returns an offset at or after the end of the reply `index`, unless that cannot be sent yet.
+    pub(crate) fn find_end_offset(&self, index: ReplyIndex) -> Option<u64> {
+        (index < self.first_index).then(|| self.sent_offset + self.get_sendable_bytes() as u64)
     }
 
     /// Frees the ordering state if it is empty and larger than `retained_bytes`.

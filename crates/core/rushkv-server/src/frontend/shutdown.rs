@@ -54,6 +54,7 @@ impl Server {
         let (finished, unfinished): (Vec<_>, Vec<_>) = connections.partition(|&(id, connection)| {
             let work = UnfinishedWork {
                 has_replies: connection.has_backlog
+                    || connection.output.has_unacknowledged_pop
                     || connection.output.get_reservation_count() + connection.output.get_sendable_bytes() > 0,
                 has_input: !connection.input.is_empty() || host.has_unread_input(id),
                 has_input_ended: connection.has_input_ended,

@@ -153,6 +153,12 @@ impl Client {
             && (self.has_output_failed || !self.has_unsent_bytes())
     }
 
+    /// A reset leaves the count of the kernel unchanged.
+    pub fn count_unacknowledged_bytes(&self) -> Option<usize> {
+        let stream = self.get_stream().filter(|_| !self.has_output_failed && !self.has_unsent_bytes())?;
+        count_unacknowledged_bytes(stream.get_socket()).ok()
+    }
+
     pub fn has_undelivered_output(&self) -> bool {
         let count_bytes = |stream: &Stream| count_unacknowledged_bytes(stream.get_socket()).ok();
         self.has_unsent_bytes() || self.get_stream().and_then(count_bytes).is_some_and(|count| count > 0)

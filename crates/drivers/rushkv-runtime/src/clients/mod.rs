@@ -346,6 +346,10 @@ impl Clients {
         self.clients.get(&id).is_some_and(Client::has_unread_input)
     }
 
+    pub fn count_unacknowledged_bytes(&self, id: ConnectionId) -> Option<usize> {
+        self.clients.get(&id)?.count_unacknowledged_bytes()
+    }
+
     pub fn has_undelivered_output(&self, id: ConnectionId) -> bool {
         self.clients.get(&id).is_some_and(Client::has_undelivered_output)
     }

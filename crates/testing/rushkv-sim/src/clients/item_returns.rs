@@ -7,10 +7,13 @@ use rushkv_server::Server;
 
 use super::Clients;
 use crate::driver::{Endpoint, Time};
+use crate::oracles::ReceiptEffect;
 use crate::report::{Violation, ViolationKind};
 
 /// The client of those operations.
 const SERVER_CLIENT: u64 = u64::MAX;
+/// The client of the dead letters of receipts. Their items may have reached a client too.
+const PARTITION_CLIENT: u64 = u64::MAX - 1;
 /// Follows the key of a pop in the name of its dead letters. The keys of a history have a hash tag, so no number follows.
 const DEAD_LETTER_SUFFIX: &str = ":rkv-undelivered";
 
@@ -49,7 +52,7 @@ fn check_server_writes(operations: &[Operation]) -> Result<(), String> {
     for operation in operations.iter().filter(|operation| operation.outcome == Outcome::Uncertain) {
         let (words, request) = (split_command(operation), &operation.request);
         if operation.client != SERVER_CLIENT {
-            if words.first().is_some_and(|name| name.starts_with('B') && name.contains("POP")) {
+            if is_blocking_pop(&words) {
                 unanswered_pops.push(words);
             }
         } else if words[0] == "HSET" {
@@ -71,15 +74,78 @@ fn check_server_writes(operations: &[Operation]) -> Result<(), String> {
     Ok(())
 }
 
+/// Appends the strings in `reply` to `texts`, whatever their nesting.
+fn collect_texts(reply: &Reply, texts: &mut Vec<String>) {
+    match reply {
+        Reply::Array(items) => items.iter().for_each(|item| collect_texts(item, texts)),
+        Reply::Text(text) => texts.push(text.clone()),
+        _ => {}
+    }
+}
+
+/// Checks that each of the `confirmed_pops` has its own reply in `operations`. Otherwise its items are lost.
+fn check_confirmations(
+    confirmed_pops: &[(String, Vec<String>)],
+    operations: &[Operation],
+) -> Result<(), String> {
+    let mut replies = Vec::new();
+    for operation in operations.iter().filter(|_| !confirmed_pops.is_empty()) {
+        if let Outcome::Completed { reply, .. } = &operation.outcome
+            && is_blocking_pop(&split_command(operation))
+        {
+            let mut texts = Vec::new();
+            collect_texts(reply, &mut texts);
+            replies.push(texts);
+        }
+    }
+    for (key, items) in confirmed_pops {
+        let index = replies.iter().position(|texts| texts.split_first() == Some((key, items)));
+        replies.swap_remove(
+            index.ok_or_else(|| format!("no client has received the confirmed items {items:?} of {key}"))?,
+        );
+    }
+    Ok(())
+}
+
+fn is_blocking_pop(words: &[&str]) -> bool {
+    words.first().is_some_and(|name| name.starts_with('B') && name.contains("POP"))
+}
+
 impl Clients {
-    /// Adds the new returns and dead letters of `server`, which runs on `machine`, to the history.
+    /// Returns whether `key` is one of the history. Those of the sessions of scripts are not.
+    fn has_history_key(&self, key: &str) -> bool {
+        self.history.operations.iter().rev().any(|operation| split_command(operation).contains(&key))
+    }
+
+    fn add_uncertain_write(&mut self, client: u64, command: String, now: Time) {
+        self.history.begin_operation(client, Request::Command(command), now);
+        self.finished_flags.push(true);
+    }
+
+    /// Adds the `effects` of the entries that have just committed to the history.
+    pub fn record_receipt_effects(&mut self, effects: Vec<ReceiptEffect>, now: Time) {
+        for effect in effects {
+            match effect {
+                ReceiptEffect::Push(key, push) if self.has_history_key(&key) => {
+                    self.add_uncertain_write(SERVER_CLIENT, push, now)
+                }
+                ReceiptEffect::DeadLetter(key, write) if self.has_history_key(&key) => {
+                    self.add_uncertain_write(PARTITION_CLIENT, write, now)
+                }
+                ReceiptEffect::Confirmation(key, items) if self.has_history_key(&key) => {
+                    self.confirmed_pops.push((key, items))
+                }
+                _ => {}
+            }
+        }
+    }
+
+    /// Adds the new returns and dead letters without a receipt of `server`, which runs on `machine`, to the history.
     pub fn record_item_returns(&mut self, machine: Endpoint, server: &Server, now: Time) {
         for (id, item_return) in server.iter_item_returns() {
             // The history has the push inside `RKV.RETURN`. A cancelled return is one without effect.
             let push = &decode_command(&item_return.command)[3..];
-            // The sessions of scripts are not part of the history.
-            if !self.history.operations.iter().any(|operation| split_command(operation).contains(&&*push[1]))
-            {
+            if item_return.get_receipt_id().is_some() || !self.has_history_key(&push[1]) {
                 continue;
             }
             let mut writes = vec![(item_return.command.clone(), push.join(" "))];
@@ -88,16 +154,16 @@ impl Clients {
             }
             for (command, text) in writes {
                 if self.recorded_returns.insert((machine, id, command)) {
-                    self.history.begin_operation(SERVER_CLIENT, Request::Command(text), now);
-                    self.finished_flags.push(true);
+                    self.add_uncertain_write(SERVER_CLIENT, text, now);
                 }
             }
         }
     }
 
-    /// Checks that the recorded returns and dead letters have only items that no client has received.
+    /// Checks that the recorded returns and dead letters have only items that no client has received, and the confirmations only others.
     pub fn check_item_returns(&self) -> Result<(), Violation> {
         check_server_writes(&self.history.operations)
+            .and_then(|()| check_confirmations(&self.confirmed_pops, &self.history.operations))
             .map_err(|message| Violation::new(ViolationKind::History, None, message))
     }
 }

@@ -101,6 +101,8 @@ pub struct Clients {
     /// Whether each operation of the history has its final outcome.
     finished_flags: Vec<bool>,
     recorded_returns: item_returns::RecordedReturns,
+    /// The key and the items of each confirmed receipt.
+    confirmed_pops: Vec<(String, Vec<String>)>,
     unresolved_write_counts: BTreeMap<Slot, u32>,
     /// Every request so far.
     pub history: History,
@@ -188,6 +190,7 @@ impl Clients {
             completions: Vec::new(),
             finished_flags: Vec::new(),
             recorded_returns: Default::default(),
+            confirmed_pops: Vec::new(),
             unresolved_write_counts: BTreeMap::new(),
             history: History::default(),
             completed_count: 0,
@@ -206,6 +209,8 @@ impl Clients {
     pub fn edit_history(&mut self, edit: impl FnOnce(&mut History)) {
         assert_eq!(self.count_pending(), 0, "an operation outlived the timeout of its client");
         edit(&mut self.history);
+        // The edit may have removed their replies.
+        self.confirmed_pops.clear();
         self.finished_flags.truncate(self.history.operations.len());
     }
 

@@ -4,9 +4,11 @@ use foldhash::fast::FixedState;
 use hashbrown::HashMap;
 use rushkv_check::history::{Outcome, Request};
 use rushkv_client::{CallError, CallResult, Cause, ClientCore, ClientSettings, Transport};
+use rushkv_commands::{Pop, PopSource, resolve_command};
 use rushkv_resp::native::{Envelope, Watches};
+use rushkv_resp::split_arguments;
 use rushkv_types::driver::ConnectionId;
-use rushkv_types::{Instant, Slot, Version};
+use rushkv_types::{FeatureVersion, Instant, Slot, Version};
 
 use super::{Completion, Session};
 use crate::driver::{Endpoint, StreamEvent, Time, World};
@@ -27,6 +29,8 @@ struct Submission {
     time: Time,
     slot: Slot,
     envelope: Option<Envelope>,
+    /// Present for a blocking pop that writes a receipt, as the proxy sends it.
+    pop_source: Option<PopSource>,
 }
 
 pub(super) struct NativeClient<Token> {
@@ -147,13 +151,52 @@ pub(crate) fn convert_result(result: CallResult<'_>) -> Outcome {
     }
 }
 
+impl NativeClient<usize> {
+    /// Decides the items in the `reply` to the transaction of a pop. Some of their consumers have left, or have crashed with the client.
+    fn deliver_items(
+        &mut self,
+        world: &mut World,
+        operation: usize,
+        reply: &[u8],
+        version: Version,
+    ) -> Outcome {
+        let Submission { slot, pop_source, .. } = self.submissions[&operation];
+        let pop = Pop {
+            source: pop_source.expect("it is a pop"),
+            has_receipt: self.core.take_receipt(slot, version),
+        };
+        let outcome = Outcome::from_resp(reply.strip_prefix(b"*1\r\n").unwrap_or(reply), version);
+        let Some(release) = pop.build_return(reply, version) else { return outcome };
+        let probe = match operation % 16 {
+            0 => "sim_pop_deliverer_crashed",
+            2 | 4 => {
+                self.core.return_items(release);
+                "sim_pop_consumer_left"
+            }
+            _ => {
+                self.core.confirm_delivery(&release.get_receipt_id().expect("the pop has a receipt"));
+                return outcome;
+            }
+        };
+        *world.probe_counts.entry(probe).or_default() += 1;
+        Outcome::Uncertain
+    }
+}
+
 impl Session for NativeClient<usize> {
     fn submit_request(&mut self, world: &mut World, operation: usize, request: &Request) {
         let encoded = EncodedRequest::new(request);
-        let call = encoded.get_call(request);
+        let has_receipts = !request.is_transaction() && self.core.get_feature_version() >= FeatureVersion::V2;
+        // The other pops wait at their primary.
+        let pop_source = (has_receipts && operation.is_multiple_of(2))
+            .then(|| resolve_command(&split_arguments(&encoded.commands)).ok()?.get_pop_source())
+            .flatten();
+        let mut call = rushkv_client::Request { pop_source, ..encoded.get_call(request) };
+        call.is_transaction |= pop_source.is_some();
         let result = self.core.submit_identified_call(self.read_clock(world), call, operation);
         let envelope = result.as_ref().ok().copied().flatten();
-        self.submissions.insert(operation, Submission { time: world.now, slot: call.slot, envelope });
+        self.submissions
+            .insert(operation, Submission { time: world.now, slot: call.slot, envelope, pop_source });
         if let Err((operation, error)) = result {
             assert_eq!(
                 error,
@@ -172,9 +215,17 @@ impl Session for NativeClient<usize> {
         completions: &mut Vec<Completion>,
     ) -> Result<(), Violation> {
         let (first_index, write_time) = (completions.len(), self.links.write_times.get(&connection).copied());
-        self.handle_event(world, connection, event, &mut |operation, result| {
-            completions.push((operation, convert_result(result)));
+        let (submissions, mut finished_pops) = (std::mem::take(&mut self.submissions), Vec::new());
+        self.handle_event(world, connection, event, &mut |operation, result| match result {
+            Ok(reply) if submissions[&operation].pop_source.is_some() => {
+                finished_pops.push((operation, reply.bytes.to_vec(), Version(reply.version)))
+            }
+            result => completions.push((operation, convert_result(result))),
         });
+        self.submissions = submissions;
+        for (operation, reply, version) in finished_pops {
+            completions.push((operation, self.deliver_items(world, operation, &reply, version)));
+        }
         // The history check notices such a reply only if the key has changed during its last round trip.
         let precedes_submission = |(operation, outcome): &&Completion| {
             matches!(outcome, Outcome::Completed { .. })

@@ -73,7 +73,7 @@ pub(super) struct Socket {
     /// The client accepts no more output.
     pub is_reset: bool,
     pub is_paused: bool,
-    unacknowledged_bytes: usize,
+    pub unacknowledged_bytes: usize,
     is_write_blocked: bool,
 }
 

@@ -501,6 +501,10 @@ impl Host for Turn {
         self.sockets.get(&id).is_none_or(|socket| socket.has_received_end || socket.is_reset)
     }
 
+    fn count_unacknowledged_bytes(&self, id: ConnectionId) -> Option<usize> {
+        self.sockets.get(&id).filter(|socket| !socket.is_reset).map(|socket| socket.unacknowledged_bytes)
+    }
+
     fn close_client(&mut self, id: ConnectionId) {
         if self.sockets.remove(&id).is_some() {
             self.push_effect(Effect::CloseClient(id));

@@ -6,6 +6,7 @@ mod backup_reads;
 mod departures;
 mod durability;
 mod fenced_writes;
+mod pop_receipts;
 mod reference;
 
 use std::collections::BTreeMap;
@@ -13,6 +14,8 @@ use std::collections::BTreeMap;
 use backup_reads::CommitTimes;
 use departures::Departures;
 pub use fenced_writes::FencedWrites;
+pub use pop_receipts::ReceiptEffect;
+use pop_receipts::ReceiptLedger;
 pub use reference::CommittedEntry;
 use reference::ReferenceLog;
 use rushkv_manager::Manager;
@@ -72,6 +75,9 @@ struct PartitionRecord {
     past_primaries: Vec<Endpoint>,
     first_commits: Vec<FirstCommit>,
     commit_times: CommitTimes,
+    receipts: ReceiptLedger,
+    /// The effects of commits that [`Oracles::take_receipt_effects`] has not returned.
+    receipt_effects: Vec<ReceiptEffect>,
     recovery_sample_interval: u64,
 }
 
@@ -111,6 +117,7 @@ pub struct Oracles {
     /// The latest checked revision of each node.
     checked_revisions: Vec<u64>,
     departures: Departures,
+    receipt_effects: Vec<ReceiptEffect>,
     /// Some partition has had a primary whose incarnation was no member before, which only a recovery appoints.
     pub has_seen_recovery: bool,
     /// A test has exceeded the fault model, so the replicas may contradict the reference.
@@ -137,6 +144,8 @@ impl Oracles {
             past_primaries: Vec::new(),
             first_commits: Vec::new(),
             commit_times: CommitTimes::default(),
+            receipts: ReceiptLedger::default(),
+            receipt_effects: Vec::new(),
             recovery_sample_interval,
         };
         Self {
@@ -153,14 +162,18 @@ impl Oracles {
             has_seen_recovery: false,
             forked_machine: None,
             departures: Departures::default(),
+            receipt_effects: Vec::new(),
         }
     }
 
     /// Returns the checks for a cluster whose nodes all restart from their current disks.
     pub fn copy_commits(&self, plan: &Plan, machine_count: usize) -> Self {
         let mut copy = Self::new(plan, machine_count);
-        for (record, PartitionRecord { reference, .. }) in copy.partitions.iter_mut().zip(&self.partitions) {
+        for (record, PartitionRecord { reference, receipts, .. }) in
+            copy.partitions.iter_mut().zip(&self.partitions)
+        {
             record.reference = reference.copy_prefix(reference.get_last_entry().version);
+            record.receipts = receipts.clone();
         }
         copy
     }
@@ -168,6 +181,18 @@ impl Oracles {
     /// Records that the operator forces the recovery of `partition`.
     pub fn record_forced_recovery(&mut self, partition: PartitionId) {
         self.departures.unchanged_partitions.remove(&partition);
+    }
+
+    /// Returns what the commits since the last call have done to the items of receipts.
+    pub fn take_receipt_effects(&mut self) -> Vec<ReceiptEffect> {
+        std::mem::take(&mut self.receipt_effects)
+    }
+
+    /// Returns a partition without a recovery that has an open receipt.
+    pub fn find_open_receipt(&self) -> Option<usize> {
+        self.partitions
+            .iter()
+            .position(|record| record.recovery_epoch == Epoch::NONE && record.receipts.has_open_receipt())
     }
 
     /// Returns the committed log of `partition`.
@@ -214,6 +239,7 @@ impl Oracles {
                 continue;
             }
             record.check_commits(&replica)?;
+            self.receipt_effects.append(&mut record.receipt_effects);
             record.check_reads(&replica)?;
             record.check_backup_reads(&replica)?;
             record.check_checkpoint(&replica)?;
@@ -403,6 +429,7 @@ impl PartitionRecord {
             let epochs = if status.is_log_replica { &self.log_epochs } else { &self.abandoned_machines };
             let source_epoch = epochs.get(&machine).unwrap_or(&old_epoch);
             self.reference = self.abandoned_references[source_epoch].copy_prefix(status.commit_version);
+            self.receipts.restart_log(&self.reference.fragments);
         }
         if status.is_log_replica {
             self.log_epochs.insert(machine, status.recovery_epoch);
@@ -490,6 +517,7 @@ impl PartitionRecord {
             if !result.map_err(|message| replica.create_violation(ViolationKind::Order, &message))? {
                 continue;
             }
+            self.receipts.record_commit(payload, &mut self.receipt_effects);
             // A recovery with data loss may commit the tail of a former member.
             if self.recovery_epoch == Epoch::NONE {
                 let result = world.fenced_writes.check_commit(payload);

@@ -42,7 +42,7 @@ pub(super) struct ReferenceLog {
     pub entries: Vec<CommittedEntry>,
     engine: MemoryEngine,
     /// The last entries, while they are incomplete parts of a write.
-    fragments: Vec<Vec<u8>>,
+    pub fragments: Vec<Vec<u8>>,
     /// The payload of each entry, if the log can be truncated.
     pub payloads: Option<Vec<Vec<u8>>>,
 }

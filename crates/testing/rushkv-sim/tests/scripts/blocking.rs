@@ -1,10 +1,11 @@
 //! The order of blocked clients, and their effect on other requests.
 
+mod receipts;
+
 use rushkv_manager::admin::AdminRequest;
-use rushkv_resp::encode_request;
-use rushkv_resp::native::{Call, Envelope, write_call};
 use rushkv_sim::driver::{Endpoint, LinkEffect};
-use rushkv_sim::plan::FaultKind;
+use rushkv_sim::plan::{FaultKind, Plan};
+use rushkv_types::FeatureVersion;
 use rushkv_types::driver::ConnectionId;
 
 use crate::harness::{CRASH, MANAGERS, Script, run_adjusted_script, run_script, use_long_lease};
@@ -15,6 +16,11 @@ fn block_session(script: &mut Script, command: &str) -> ConnectionId {
     // Both commands are in one segment.
     assert_eq!(script.execute_in_session(session, &format!("PING\n{command}")), "PONG");
     session
+}
+
+/// Creates a cluster whose pops have no receipts.
+fn use_feature_version_1(plan: &mut Plan) {
+    (plan.has_upgrade, plan.upgrade_source) = (true, FeatureVersion::V1);
 }
 
 /// Gives the links between the members a round trip of 60 ms.
@@ -385,7 +391,9 @@ fn element_returns_once_after_its_primary_is_replaced() {
     for (outage_ms, is_entry_sent) in
         [(800, true), (3_000, true), (12_000, true), (40_000, true), (40_000, false)]
     {
-        check_return_after_isolation(Script::start_cluster(1, |_| {}), outage_ms, is_entry_sent);
+        for adjust_plan in [use_feature_version_1, |_: &mut Plan| {}] {
+            check_return_after_isolation(Script::start_cluster(1, adjust_plan), outage_ms, is_entry_sent);
+        }
     }
 }
 
@@ -510,7 +518,7 @@ fn element_becomes_a_dead_letter_if_its_server_outlasts_the_record_of_its_pop() 
 
 #[test]
 fn return_that_no_primary_accepts_stays_until_the_operator_discards_it() {
-    let script = &mut Script::start_cluster(1, |_| {});
+    let script = &mut Script::start_cluster(1, use_feature_version_1);
     let former_primary = abandon_pop_at_isolated_primary(script, 3_000);
     let session = block_session(script, "LPOP {q}\nSADD {q} member\nSET {q}:rkv-undelivered text");
     assert_eq!([(); 3].map(|()| script.read_session_text(session)), ["b", "1", "OK"]);
@@ -526,34 +534,4 @@ fn return_that_no_primary_accepts_stays_until_the_operator_discards_it() {
     script.inject_fault(&[former_primary], CRASH, 1_000);
     script.run_for(3_000);
     assert_eq!(list_returns(script, former_primary), "[]");
-}
-
-/// The proxy learns the items of a pop without a reply only from the record of its envelope.
-#[test]
-#[should_panic(expected = "the item is lost after 790 s")]
-fn known_issue_item_is_lost_if_its_proxy_outlasts_the_record_of_its_reply() {
-    let script = &mut Script::start_cluster(1, |_| {});
-    let session = script.open_session(script.get_primary());
-    assert_eq!(script.execute_in_session(session, "RPUSH {q} item"), "1");
-    let world = &script.simulation.world;
-    let expires_at = world.clocks[script.get_primary()].read_wall(world.now) + 45_000;
-    let envelope = Some(Envelope { client_id: 1, session_slot: 0, sequence: 1, expires_at });
-    let (mut commands, mut frame) = (Vec::new(), Vec::new());
-    encode_request(&mut commands, &["BLPOP", "{q}", "0"]);
-    write_call(&mut frame, &Call { tag: 1, envelope, commands: &commands, ..Call::default() });
-    let mut elapsed_seconds = 0;
-    for attempt_seconds in [0, 590, 790] {
-        while elapsed_seconds < attempt_seconds {
-            // The sweep needs commits.
-            script.execute_command("SET {s}:a 1");
-            script.run_for(10_000);
-            elapsed_seconds += 10;
-        }
-        let session = script.open_session(script.get_primary());
-        script.switch_to_native_protocol(session);
-        script.simulation.world.write_to_server(session, &frame);
-        script.wait_until(|script| script.find_call_reply(session, 1).is_some());
-        let has_item = script.find_call_reply(session, 1).unwrap().ends_with(b"item\r\n");
-        assert!(has_item || read_dead_letters(script) != "[]", "the item is lost after {attempt_seconds} s");
-    }
 }
