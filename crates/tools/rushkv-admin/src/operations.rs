@@ -106,19 +106,24 @@ fn find_server<'a>(status: &'a ClusterStatus, server: &str) -> Option<&'a Server
     records.find(|record| [&*record.address, &record.peer_address, &record.store].contains(&server))
 }
 
-/// Fails if `server` answers, and has the only copy of popped items. The managers know only the count that it has reported.
+/// Fails if `server` has the only copy of popped items. If it does not answer, the count that it has last reported decides.
 pub async fn check_undelivered_items(client: &AdminClient, server: &str) -> anyhow::Result<()> {
     let status = client.fetch_status().await?;
-    let Some(ServerStatus { address, .. }) = find_server(&status, server) else { return Ok(()) };
+    let Some(ServerStatus { address, pending_return_count, .. }) = find_server(&status, server) else {
+        return Ok(());
+    };
     // A pooled connection may lead to an earlier process.
     let (client, started_at) = (AdminClient::new(client.get_config().clone()), Instant::now());
     loop {
         let query = client.get_pool().execute_on_server(address, &["RKV.RETURNS", "LIST"]);
         // Release 0.3.0 refuses the command, and keeps no items.
         let return_count = match tokio::time::timeout(ITEM_RETURN_TIMEOUT, query).await {
-            Ok(Ok(Reply::Array(returns))) if !returns.is_empty() => returns.len(),
-            _ => return Ok(()),
+            Ok(Ok(Reply::Array(returns))) => returns.len(),
+            _ => *pending_return_count as usize,
         };
+        if return_count == 0 {
+            return Ok(());
+        }
         ensure!(
             started_at.elapsed() < ITEM_RETURN_TIMEOUT,
             "server {address} has the only copy of the undelivered items of {return_count} pops; `RKV.RETURNS LIST` there \

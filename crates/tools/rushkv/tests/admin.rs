@@ -94,7 +94,11 @@ fn stopped_server_with_undelivered_items_is_removed_only_with_data_loss() {
     let (mut cluster, name) = start_cluster_with_undelivered_item();
     let address = cluster.get_node(&name).address.clone();
     assert_refusal(&cluster, &["drain", &address], "undelivered items");
+    assert!(
+        cluster.fetch_status().unwrap().warnings.iter().any(|warning| warning.contains("undelivered items"))
+    );
     cluster.stop_node(&name).unwrap();
+    assert_refusal(&cluster, &["drain", &address], "undelivered items of 1 pops");
     assert_refusal(&cluster, &["remove", &address], "undelivered items of 1 pops");
 
     // A new leader has received no report of that server.

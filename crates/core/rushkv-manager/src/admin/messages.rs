@@ -239,6 +239,9 @@ pub struct ServerStatus {
     /// How much longer a server that started or failed recently must work before the balancer uses it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub stable_in_seconds: Option<u64>,
+    /// The number of pops with undelivered items that it has last reported.
+    #[serde(default)]
+    pub pending_return_count: u32,
     /// The highest feature version that its release supports, if it has reported to this leader.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub max_feature_version: Option<FeatureVersion>,

@@ -11,7 +11,9 @@ use super::health::add_health;
 use super::managers::is_group_complete;
 use super::progress::PROGRESS_TIMEOUT;
 use super::space::{describe_exhausted_disks, has_full_disk, list_space_warnings};
-use super::superseded::{describe_superseded, describe_uncompared_stores, list_superseded};
+use super::superseded::{
+    count_returns, describe_returns, describe_superseded, describe_uncompared_stores, list_superseded,
+};
 use super::upgrade::add_versions;
 use super::{
     AdminReply, ClusterStatus, CopyStatus, ManagerStatus, PartitionStatus, PlannedMove, ServerStatus,
@@ -48,6 +50,7 @@ pub fn build_status(
     }
     let superseded = list_superseded(view);
     warnings.extend(describe_superseded(view));
+    warnings.extend(describe_returns(view));
     warnings.extend(describe_uncompared_stores(view));
     warnings.extend(list_space_warnings(view));
     warnings.extend(describe_expiring_certificates(view));
@@ -172,6 +175,7 @@ fn describe_servers(view: &ClusterView, partitions: &[PartitionStatus]) -> Vec<S
         }
         configuration.targets.iter().for_each(|store| _ = totals.entry(*store).or_default());
     }
+    let kept_data = view.state.get_kept_data();
     let servers = map.stores.iter().filter_map(|(store, record)| {
         let (totals, activity) = (totals.remove(store), &view.stores[store]);
         let primary_rate = totals.as_ref().map_or(0, |totals| totals.operation_rate);
@@ -186,6 +190,7 @@ fn describe_servers(view: &ClusterView, partitions: &[PartitionStatus]) -> Vec<S
             StoreState::Active => "up",
         };
         Some(ServerStatus {
+            pending_return_count: count_returns(view, &kept_data, *store),
             address: record.info.client_address.clone(),
             peer_address: record.info.peer_address.clone(),
             store: store.to_string(),

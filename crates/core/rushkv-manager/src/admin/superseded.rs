@@ -36,6 +36,30 @@ fn count_superseded(view: &ClusterView, kept_data: &BTreeMap<StoreId, KeptData>,
     reported_count.max(kept_data.get(&store).map_or(0, |data| data.superseded_count as usize))
 }
 
+/// Returns the number of pops with undelivered items that `store` has last reported.
+pub(super) fn count_returns(
+    view: &ClusterView,
+    kept_data: &BTreeMap<StoreId, KeptData>,
+    store: StoreId,
+) -> u32 {
+    let reported_count = view.stores.get(&store).and_then(|store_view| store_view.return_count);
+    reported_count.unwrap_or_else(|| kept_data.get(&store).map_or(0, |data| data.return_count))
+}
+
+/// Returns a warning if a server has popped items that no primary has accepted.
+pub(super) fn describe_returns(view: &ClusterView) -> Option<String> {
+    let kept_data = view.state.get_kept_data();
+    let stores =
+        view.state.map.iter_current_stores().filter(|&store| count_returns(view, &kept_data, store) > 0);
+    let addresses = join_addresses(stores.map(|store| view.state.get_address(store)));
+    (!addresses.is_empty()).then(|| {
+        format!(
+            "these servers have undelivered items of pops, which `RKV.RETURNS LIST` shows there: {addresses}. Do not roll back \
+             or delete them until those have returned"
+        )
+    })
+}
+
 /// Returns a warning if any superseded replica may hold acknowledged writes.
 pub(super) fn describe_superseded(view: &ClusterView) -> Option<String> {
     let kept_data = view.state.get_kept_data();
@@ -76,8 +100,7 @@ pub(super) fn check_removal(
     let kept_data = view.state.get_kept_data();
     let count = count_superseded(view, &kept_data, store);
     let (address, is_up) = (view.state.get_address(store), view.stores[&store].is_up);
-    let recorded_return_count = kept_data.get(&store).map_or(0, |data| data.return_count);
-    let return_count = view.stores[&store].return_count.unwrap_or(recorded_return_count);
+    let return_count = count_returns(view, &kept_data, store);
     match count {
         0 if return_count > 0 && !accept_data_loss => Err(format!(
             "server {address} has the only copy of the undelivered items of {return_count} pops; let it run until they have \

@@ -432,7 +432,7 @@ impl Clients {
             && connection.compute_charge().total_bytes > 4 * MAX_UNAUTHENTICATED_BYTES;
         let is_finished =
             connection.barrier == Barrier::Closing || (connection.has_input_ended && !connection.has_backlog);
-        if is_over_limit || (is_drained && is_finished) {
+        if is_over_limit || (is_drained && is_finished && !connection.output.has_unacknowledged_pop) {
             self.close_connection(host, id);
             return false;
         }

@@ -3,9 +3,11 @@
 use rushkv_resp::encode_request;
 use rushkv_resp::native::{Call, Envelope, write_call};
 use rushkv_sim::driver::LinkEffect;
+use rushkv_sim::plan::FaultKind;
 
 use super::{
-    abandon_pop_at_isolated_primary, block_session, read_dead_letters, read_queue, use_feature_version_1,
+    abandon_pop_at_isolated_primary, assert_popped, block_session, read_dead_letters, read_queue,
+    use_feature_version_1,
 };
 use crate::harness::{CRASH, MANAGERS, Script};
 
@@ -79,6 +81,25 @@ fn reply_that_its_client_has_not_acknowledged_is_a_dead_letter_until_it_does() {
         }
         script.run_for(2_000);
         assert_eq!(read_items(script), ["[]", if is_closed { r#"["a"]"# } else { "[]" }]);
+    }
+}
+
+#[test]
+fn delivered_item_becomes_no_dead_letter_if_its_connection_or_server_ends_at_once() {
+    for (commands, stops_server) in
+        [("BLPOP {q} 0\nQUIT", false), ("BLPOP {q} 0", false), ("BLPOP {q} 0", true)]
+    {
+        let script = &mut Script::start_cluster(1, |_| {});
+        let consumer = block_session(script, &format!("RPUSH {{q}} a\n{commands}"));
+        assert_eq!(script.read_session_text(consumer), "1");
+        assert_popped(script, consumer, "a");
+        match stops_server {
+            true => script.inject_fault(&[script.get_primary()], FaultKind::Shutdown, 60_000),
+            false => script.simulation.world.close_client_end(consumer),
+        }
+        script.run_for(2 * DECISION_MS);
+        assert_eq!(read_items(script), ["[]", "[]"], "{commands:?}, stops_server is {stops_server}");
+        assert_eq!(script.count_probe("server_dead_letter_stored"), 0);
     }
 }
 
