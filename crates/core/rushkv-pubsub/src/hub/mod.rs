@@ -167,11 +167,13 @@ impl Hub {
     /// Records the end of the link `connection`. If `reason` is an error reply that no retry can fix, the first commands fail with it,
     /// and so do the subscriptions that need that server.
     pub fn handle_closed(&mut self, now: Instant, connection: ConnectionId, reason: &str) {
-        if let Some((address, _)) =
-            self.links.connections.get(&connection).filter(|_| is_link_refusal(reason))
+        // The error of a handshake starts with the address.
+        if let Some((address, _)) = self.links.connections.get(&connection)
+            && let message = reason.strip_prefix(&format!("{address}: ")).unwrap_or(reason)
+            && is_link_refusal(message)
         {
             let partitions: Vec<_> = self.links.placement.iter_led_partitions(address).collect();
-            self.refuse_partitions(&partitions, reason);
+            self.refuse_partitions(&partitions, message);
         }
         self.links.remove_connection(connection, now);
         reason.clone_into(&mut self.last_failure);
