@@ -8,7 +8,7 @@ use rushkv_store::{PayloadSource, Store, StoreEvent, UnappliedEntries, apply_pay
 use rushkv_types::driver::{ConnectionId, Event, Host, JobOutput, Node};
 use rushkv_types::frame::{FrameKind, split_frame};
 use rushkv_types::storage::{Storage, StorageResult};
-use rushkv_types::{Duration, Instant, PartitionId, Random, TurnShare, get_slot_range};
+use rushkv_types::{Duration, Instant, PartitionId, Random, TurnShare};
 
 use crate::admin::exports::{ExportCompletion, Exports};
 use crate::admin::hot_keys::HotKeySampler;
@@ -147,7 +147,7 @@ impl Server {
             topology: Topology::new(settings.replica_port_offset),
             departures: Departures::default(),
             reply_timeouts: ReplyTimeouts::default(),
-            superseded_writes: SupersededWrites::default(),
+            superseded_writes: SupersededWrites::new(),
             undelivered_items: UndeliveredItems::open(storage.disk)?,
             pop_receipts: PopReceipts::default(),
             promoted_partitions: BTreeSet::new(),
@@ -334,8 +334,8 @@ impl Server {
                 self.waiting.wake_partition(partition);
             }
             Notification::Promoted(entries @ CommittedEntries { partition, .. }) => {
-                let slots = get_slot_range(partition, self.replicator.get_map().get_partition_count());
-                self.superseded_writes.record_promotion(slots, self.now);
+                let predecessor = self.take_predecessor(partition);
+                self.superseded_writes.record_promotion(partition, predecessor, self.now);
                 self.store.promote_partition(host, partition, create_unapplied_entries(entries));
                 if self.promoted_partitions.is_empty() {
                     self.first_promoted_at = self.now;

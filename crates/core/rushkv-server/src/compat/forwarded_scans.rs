@@ -404,7 +404,7 @@ impl Server {
         challenge: u64,
     ) {
         let slots = rushkv_types::get_slot_range(partition, self.replicator.get_map().get_partition_count());
-        let idle_duration = self.superseded_writes.compute_idle_duration(slots, self.now);
+        let idle_duration = self.now - self.superseded_writes.find_latest_arrival(partition, slots, None);
         let reply_address = &self.settings.replication.info.peer_address;
         let message = Message::Challenge { request_id, reply_address, partition, challenge, idle_duration };
         let address = self.forwarded_scans.reply_addresses[&request_id].clone();

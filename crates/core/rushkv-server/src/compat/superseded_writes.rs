@@ -11,7 +11,9 @@ use std::ops::Range;
 
 use foldhash::fast::FixedState;
 use rushkv_types::driver::{ConnectionId, Host};
-use rushkv_types::{Duration, Instant, SLOT_COUNT, Slot, compute_min_peer_duration, get_hash_key};
+use rushkv_types::{
+    Address, Duration, Instant, PartitionId, SLOT_COUNT, Slot, compute_min_peer_duration, get_hash_key,
+};
 
 use crate::executor::request::{Destination, Operation, Request, RequestHeader};
 use crate::forwarding::tunnel::is_tunnel;
@@ -61,8 +63,13 @@ pub(crate) struct SupersededWrites {
     /// The same for a write of any key, and for a write of all keys.
     any_arrivals: Arrivals,
     flush_arrivals: Arrivals,
-    /// For each slot, the latest arrival of a write that is no flush, or else the promotion. Empty until the first promotion.
+    /// For each slot, the latest arrival of a write that is no flush.
     slot_arrivals: Vec<Instant>,
+    /// The forwarder and the time of the latest forwarded write of a slot. `slot_arrivals` lacks it and the preceding ones of that
+    /// forwarder, which alone knows which of them belong to one client.
+    forwarded_writes: BTreeMap<Slot, (Address, Instant)>,
+    /// For each partition, the predecessor at its latest promotion if that was planned, and the time.
+    promotions: BTreeMap<PartitionId, (Option<Address>, Instant)>,
 }
 
 fn iter_key_hashes<'a>(request: &Request<'a>) -> impl Iterator<Item = u64> + use<'a> {
@@ -71,6 +78,10 @@ fn iter_key_hashes<'a>(request: &Request<'a>) -> impl Iterator<Item = u64> + use
 }
 
 impl SupersededWrites {
+    pub(crate) fn new() -> Self {
+        Self { slot_arrivals: vec![Instant::ZERO; SLOT_COUNT as usize], ..Self::default() }
+    }
+
     /// `backlog_start` is [`Host::get_accept_backlog_start`] if the connection `id` has just been accepted.
     pub(crate) fn record_input_end(
         &mut self,
@@ -117,7 +128,7 @@ impl SupersededWrites {
         }
     }
 
-    /// Records the arrival of a write that is no flush in its slot. A forwarded one counts only once it has executed.
+    /// Records the arrival of a write that is no flush in its slot. One from a tunnel has [`Self::record_forwarded_write`].
     #[inline]
     pub(crate) fn record_attempt(&mut self, header: &RequestHeader) {
         if header.operation != Operation::Clear && !is_tunnel(header.origin.connection) {
@@ -127,9 +138,8 @@ impl SupersededWrites {
 
     #[inline]
     fn record_slot_arrival(&mut self, slot: Slot, arrivals: Arrivals) {
-        if let Some(time) = self.slot_arrivals.get_mut(usize::from(slot)) {
-            *time = arrivals.open_at.max(arrivals.ended_at).max(*time);
-        }
+        let time = &mut self.slot_arrivals[usize::from(slot)];
+        *time = arrivals.open_at.max(arrivals.ended_at).max(*time);
     }
 
     #[inline]
@@ -155,9 +165,6 @@ impl SupersededWrites {
         if request.header.operation == Operation::Clear {
             return self.flush_arrivals.merge_from(arrivals);
         }
-        if is_tunnel(request.header.origin.connection) {
-            self.record_slot_arrival(request.header.slot, arrivals);
-        }
         if self.is_recording(host) {
             self.any_arrivals.merge_from(arrivals);
             for hash in iter_key_hashes(request) {
@@ -170,15 +177,44 @@ impl SupersededWrites {
         }
     }
 
-    /// Records that an earlier primary may have written `slots` until `now`.
-    pub(crate) fn record_promotion(&mut self, slots: Range<Slot>, now: Instant) {
-        self.slot_arrivals.resize(SLOT_COUNT as usize, Instant::ZERO);
-        self.slot_arrivals[slots.start.into()..slots.end.into()].fill(now);
+    /// Records that a write of `slot` from the peer address `forwarder` has executed or ended at `now`.
+    pub(crate) fn record_forwarded_write(&mut self, slot: Slot, forwarder: Address, now: Instant) {
+        if let Some((address, open_at)) = self.forwarded_writes.insert(slot, (forwarder, now))
+            && address != self.forwarded_writes[&slot].0
+        {
+            self.record_slot_arrival(slot, Arrivals { open_at, ..Arrivals::default() });
+        }
     }
 
-    /// Returns the time from the latest arrival of a write of the served `slots` to `now`.
-    pub(crate) fn compute_idle_duration(&self, slots: Range<Slot>, now: Instant) -> Duration {
-        now - slots.map(|slot| self.slot_arrivals[usize::from(slot)]).fold(Instant::ZERO, Instant::max)
+    /// Records that earlier primaries may have written `partition` until `now`. `predecessor` is the last of them, if known.
+    pub(crate) fn record_promotion(
+        &mut self,
+        partition: PartitionId,
+        predecessor: Option<Address>,
+        now: Instant,
+    ) {
+        self.promotions.insert(partition, (predecessor, now));
+    }
+
+    /// Returns the latest time at which a write of `slots` of `partition` may have arrived, apart from those that `forwarder` knows.
+    pub(crate) fn find_latest_arrival(
+        &self,
+        partition: PartitionId,
+        slots: Range<Slot>,
+        forwarder: Option<&str>,
+    ) -> Instant {
+        let forwarded_writes =
+            self.forwarded_writes.range(slots.clone()).map(|(_, (address, time))| (Some(&**address), time));
+        let promotion = self.promotions.get(&partition).map(|(address, time)| (address.as_deref(), time));
+        let is_unknown = |(address, _): &(Option<&str>, _)| forwarder.is_none() || *address != forwarder;
+        let times = forwarded_writes.chain(promotion).filter(is_unknown).map(|(_, &time)| time);
+        times.chain(slots.map(|slot| self.slot_arrivals[usize::from(slot)])).fold(Instant::ZERO, Instant::max)
+    }
+
+    /// Returns whether this server knows of a write of `slot` that may have arrived after the end of the input of the connection `id`.
+    pub(crate) fn has_later_arrival(&self, id: ConnectionId, partition: PartitionId, slot: Slot) -> bool {
+        let arrival = self.find_latest_arrival(partition, slot..slot + 1, None);
+        self.input_ends.get(&id).is_some_and(|end| arrival >= end.earliest_at)
     }
 
     /// Returns whether a forwarded write of the connection `id` could undo a later one, if its primary has stated `idle_duration`

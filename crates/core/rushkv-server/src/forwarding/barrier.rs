@@ -47,6 +47,8 @@ struct Barrier {
     /// The times until which the barrier applies to all slots, and to single ones.
     partition_deadline: Instant,
     slot_deadlines: BTreeMap<Slot, Instant>,
+    /// The forwarder that has announced a planned change, until the promotion.
+    predecessor: Option<Address>,
     /// The start of the latest finished round. It covers the requests that had arrived by then.
     flushed_at: Option<Instant>,
     passed_slots: BTreeSet<(Slot, ConnectionId)>,
@@ -115,7 +117,13 @@ impl Server {
                 self.forwarding.barriers.add_forwarder(partition, &record.info.peer_address, self.now);
             barrier.partition_deadline = self.now + FORWARDER_LIFETIME;
             barrier.passed_slots.clear();
+            barrier.predecessor = Some(record.info.peer_address.clone());
         }
+    }
+
+    /// Returns the peer address of the former primary of `partition` at a promotion, if the change was planned.
+    pub(crate) fn take_predecessor(&mut self, partition: PartitionId) -> Option<Address> {
+        self.forwarding.barriers.barriers.get_mut(&partition)?.predecessor.take()
     }
 
     /// Records the write of `header`, which has arrived through a tunnel.

@@ -9,7 +9,7 @@
 use std::collections::BTreeMap;
 
 use rushkv_types::driver::{ConnectionId, Host};
-use rushkv_types::{Duration, FeatureVersion, Instant, PartitionId, Slot};
+use rushkv_types::{Address, Duration, FeatureVersion, Instant, PartitionId, Slot};
 
 use super::barrier::{FLUSH_TIMEOUT, SILENCE_TIMEOUT};
 use super::tunnel::{TunnelMessage, is_tunnel};
@@ -37,6 +37,8 @@ struct Hold {
     started_at: Instant,
     next_challenge_at: Instant,
     state: HoldState,
+    /// The peer address of the tunnel, unless the write is a flush.
+    forwarder: Option<Address>,
     is_long: bool,
 }
 
@@ -111,6 +113,7 @@ impl Server {
                 started_at: self.now,
                 next_challenge_at: self.now,
                 state: HoldState::Challenged,
+                forwarder: None,
                 is_long: false,
             });
             holds.len() - 1
@@ -128,13 +131,16 @@ impl Server {
             return self.forwarding.holds.by_scope[&get_scope(header)][index].state != HoldState::Challenged;
         }
         let tunnel = self.clients.get_connection(hold.connection).and_then(|each| each.tunnel.as_ref());
-        let slot = header.slot;
-        let idle_duration = self.superseded_writes.compute_idle_duration(slot..slot + 1, self.now);
+        let (slot, tunnel) = (header.slot, tunnel.expect("the connection has the id of a tunnel"));
+        let forwarder = Some(&*tunnel.peer.address);
+        let idle_duration = self.now
+            - self.superseded_writes.find_latest_arrival(header.partition, slot..slot + 1, forwarder);
         let message = match self.replicator.get_feature_version() >= FeatureVersion::V2 {
             true => TunnelMessage::IdleChallenge { slot, challenge, idle_duration },
             false => TunnelMessage::Challenge { slot, challenge },
         };
-        tunnel.expect("the connection has the id of a tunnel").send_message(host, message);
+        hold.forwarder.get_or_insert_with(|| tunnel.peer.address.clone());
+        tunnel.send_message(host, message);
         false
     }
 
@@ -197,7 +203,11 @@ impl Server {
         if (is_tunnel(header.origin.connection) || is_forwarded_flush(header))
             && let Some(holds) = self.forwarding.holds.by_scope.get_mut(&get_scope(header))
         {
-            holds.retain(|hold| !hold.belongs_to(header));
+            for hold in holds.extract_if(.., |hold| hold.belongs_to(header)) {
+                if let Some(forwarder) = hold.forwarder {
+                    self.superseded_writes.record_forwarded_write(header.slot, forwarder, self.now);
+                }
+            }
             if holds.is_empty() {
                 self.forwarding.holds.by_scope.remove(&get_scope(header));
             }

@@ -219,6 +219,7 @@ impl Server {
         let connection =
             self.clients.modify_connection(origin.connection).expect("a request has a connection");
         if is_write {
+            self.superseded_writes.record_attempt(&request.header);
             connection.resend_risk.record_write();
         }
         connection.pipelines.count_forwarded_request(self.forwarding.demotion_count);
@@ -410,6 +411,7 @@ impl Server {
     /// Precedes the answer to a challenge for `slot`, which has had no write for `idle_duration`. Stops the sessions whose write
     /// is late or could undo a later one, because their client has ended its input. Their tunnels close instead of answering.
     fn abandon_ended_sessions(&mut self, host: &mut dyn Host, slot: Slot, idle_duration: Duration) {
+        let partition = rushkv_types::get_partition(slot, self.replicator.get_map().get_partition_count());
         let Sessions { sessions, clients, .. } = &mut self.forwarding.sessions;
         for (&id, session) in sessions {
             if session.is_abandoned || !session.slot_loads.get(&slot).is_some_and(|load| load.has_write) {
@@ -423,7 +425,8 @@ impl Server {
             // A client that applies backpressure is still reading.
             if self.clients.get_connection(id).is_none_or(|connection| {
                 !connection.is_write_blocked
-                    && self.superseded_writes.is_forwarded_write_superseded(id, idle_duration, self.now)
+                    && (self.superseded_writes.is_forwarded_write_superseded(id, idle_duration, self.now)
+                        || self.superseded_writes.has_later_arrival(id, partition, slot))
             }) {
                 host.count_event("server_forwarding_abandoned");
                 session.is_abandoned = true;

@@ -69,6 +69,19 @@ fn forwarded_write_of_a_closed_connection_is_applied_only_if_its_slot_has_no_lat
 }
 
 #[test]
+fn forwarded_writes_of_a_half_closed_connection_do_not_supersede_each_other() {
+    let mut script = start_flush_cluster(1);
+    script.run_for(100);
+    let (server, primary) = (find_non_member(&script), script.get_primary());
+    let session = script.open_session(server);
+    script.impair_link(&[server], &[primary], LinkEffect::DelayMs(10), 1_000);
+    script.send_lines(session, &format!("EVAL_RO return(0) 1 {{b}}{}", "\nINCR {b}".repeat(100)));
+    script.run_for(3);
+    script.simulation.world.shut_down_client_output(session);
+    (0..=100).for_each(|count| assert_eq!(script.read_session_text(session), count.to_string()));
+}
+
+#[test]
 fn unreconciled_primary_does_not_show_an_uncertain_write_as_absent() {
     run_script(|script| {
         let [primary, backup, crashed] = script.get_members();
