@@ -124,7 +124,7 @@ fn planned_change_loses_no_message_whose_commit_is_slower_than_the_managers() {
 
 #[test]
 fn planned_change_loses_no_message_although_the_managers_are_slow() {
-    check_planned_changes(4_000, |script| {
+    check_planned_changes(10_000, |script| {
         script.inject_fault(&script.list_members(), FaultKind::SlowDiskMs(8), 3_000);
         script.inject_fault(&MANAGERS, FaultKind::SlowDiskMs(300), 3_000);
     });
