@@ -27,6 +27,22 @@ pub fn decode_message<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Option<T> {
     take_value(&mut bytes.strip_prefix(&[FORMAT_VERSION])?).ok()
 }
 
+/// Returns [`TransferRequest::ReadStatus`] for a standby, followed by `log_end`: the end of the source's log, and a time at which it
+/// was that. Release 0.4.0 neither sends nor reads it.
+pub fn encode_status_request(log_end: Option<ReplicaPosition>) -> Vec<u8> {
+    let mut bytes = encode_message(&TransferRequest::ReadStatus);
+    log_end.inspect(|log_end| append_value(&mut bytes, log_end));
+    bytes
+}
+
+/// Returns the argument of [`encode_status_request`], if `bytes` are its result.
+pub fn decode_log_end(bytes: &[u8]) -> Option<ReplicaPosition> {
+    match decode_message(bytes)? {
+        (TransferRequest::ReadStatus, log_end) => Some(log_end),
+        _ => None,
+    }
+}
+
 /// A cluster, and the client addresses of the members of one partition, the primary first.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Location {

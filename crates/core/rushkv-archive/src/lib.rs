@@ -4,6 +4,7 @@
 //! progress/CLUSTER-STORE                     up to when each partition's log is archived
 //! progress/pin.CLUSTER.RESTORE.EXPIRY        suspends the pruning
 //! CLUSTER/PARTITION/snapshots/GENERATION-…   lists the pages of a snapshot, and is written after them
+//! CLUSTER/PARTITION/snapshots/CAUSE-…        a period that is not restorable
 //! CLUSTER/PARTITION/pages/GENERATION-…       keys, as the write that creates them
 //! CLUSTER/PARTITION/log/GENERATION-…         consecutive writes
 //! ```
@@ -13,6 +14,7 @@
 //! lock. All functions block on an [`ObjectStore`], and run in jobs. See `journal/continuous-backup.md`.
 
 mod encoding;
+mod exclusion;
 mod listing;
 mod names;
 mod pins;
@@ -26,6 +28,7 @@ mod upload;
 use rushkv_types::WallTime;
 use rushkv_types::storage::StorageError;
 
+pub use exclusion::{Exclusion, ExclusionCause};
 pub use listing::{Chain, PartitionListing, TimeRange, intersect_ranges};
 pub use names::{Generation, LogName, PartitionDirectory, SnapshotName};
 pub use pins::Pin;
@@ -42,6 +45,11 @@ pub enum ArchiveError {
     /// An object is missing, or fails its validation.
     #[error("the archive is damaged: {0}")]
     Damaged(String),
+    /// The partition cannot be restored to this time.
+    #[error(
+        "the archive cannot restore this time, because {0}; `rushkv admin archive status` shows which it can"
+    )]
+    Excluded(ExclusionCause),
     /// The local engine has failed.
     #[error(transparent)]
     Storage(#[from] StorageError),

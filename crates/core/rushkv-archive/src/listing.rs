@@ -8,7 +8,8 @@ use rushkv_types::{Version, WallTime};
 
 use crate::names::PageName;
 use crate::{
-    ArchiveProgress, ArchiveResult, Generation, LogName, ObjectStore, PartitionDirectory, SnapshotName,
+    ArchiveProgress, ArchiveResult, Exclusion, Generation, LogName, ObjectStore, PartitionDirectory,
+    SnapshotName,
 };
 
 /// Restorable times.
@@ -21,6 +22,7 @@ pub struct PartitionListing {
     pub(crate) snapshots: Vec<SnapshotName>,
     pub(crate) incomplete_snapshots: Vec<SnapshotName>,
     pub(crate) pages: Vec<PageName>,
+    pub(crate) exclusions: Vec<Exclusion>,
     pub(crate) logs: Vec<LogName>,
 }
 
@@ -107,7 +109,8 @@ impl PartitionListing {
         let (snapshots, incomplete_snapshots) = snapshots.into_iter().partition(|snapshot| {
             byte_counts.get(&snapshot.get_page_name(0)).copied().unwrap_or(0) >= snapshot.byte_count
         });
-        Ok(Self { directory, snapshots, incomplete_snapshots, pages, logs: Vec::new() })
+        let exclusions = names.iter().filter_map(|(name, _)| Exclusion::parse_name(name)).collect();
+        Ok(Self { directory, snapshots, incomplete_snapshots, pages, exclusions, logs: Vec::new() })
     }
 
     fn read_logs(mut self, store: &dyn ObjectStore, offset: &str) -> ArchiveResult<Self> {
@@ -171,7 +174,9 @@ impl PartitionListing {
             }
             is_connected
         });
-        ranges
+        self.exclusions.iter().fold(ranges, |ranges, exclusion| {
+            ranges.iter().flat_map(|range| exclusion.split_range(range)).collect()
+        })
     }
 }
 
@@ -220,6 +225,7 @@ mod tests {
             snapshots: snapshot_versions.iter().map(build_snapshot).collect(),
             incomplete_snapshots: Vec::new(),
             pages: Vec::new(),
+            exclusions: Vec::new(),
             logs: logs.iter().map(build_log).collect(),
         }
     }

@@ -55,6 +55,11 @@ impl ArchiveProgress {
         self.marks.retain(|_, (time, _)| *time >= min_time);
     }
 
+    /// Removes the statements after `max_time`, which a wrong clock has made. They would hide all later ones.
+    pub fn remove_future_marks(&mut self, max_time: WallTime) {
+        self.marks.retain(|_, (time, _)| *time <= max_time);
+    }
+
     /// Replaces the object of `server`, and returns whether that was `expected`. Otherwise it is from an earlier run, or the
     /// store has been exchanged, and its statements are kept and added.
     pub fn upload_marks(

@@ -66,6 +66,10 @@ impl PartitionListing {
                     && !kept_snapshots.iter().any(|snapshot| page.belongs_to(snapshot))
         });
         names.extend(old_pages.map(|page| directory.format_page(*page)));
+        let old_exclusions = self.exclusions.iter().filter(|exclusion| {
+            exclusion.end < min_time && kept_snapshots.iter().all(|snapshot| exclusion.end < snapshot.time)
+        });
+        names.extend(old_exclusions.map(|exclusion| exclusion.format_name(directory)));
         // A restore lists the archive after it has created its pin, so the pins are read last.
         if names.is_empty() && old_snapshots.is_empty() || expire_pins(store, directory.cluster, now)? {
             return Ok(());

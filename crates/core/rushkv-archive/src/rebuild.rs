@@ -12,8 +12,8 @@ use serde_bytes::ByteBuf;
 use crate::encoding::{decode_object, verify_object};
 use crate::upload::Manifest;
 use crate::{
-    ArchiveError, ArchiveProgress, ArchiveResult, Chain, Generation, LogName, ObjectStore,
-    PartitionDirectory, PartitionListing,
+    ArchiveError, ArchiveProgress, ArchiveResult, Chain, Exclusion, ExclusionCause, Generation, LogName,
+    ObjectStore, PartitionDirectory, PartitionListing,
 };
 
 /// Objects are read concurrently up to this number or this stored size.
@@ -90,6 +90,17 @@ impl PartitionListing {
             chains.rfind(|chain| time.is_none_or(|time| chain.get_range().contains(&time)))
         });
         let Some(chain) = chain else { return Ok(None) };
+        // The end of the archive depends on no clock.
+        let is_excluded = |exclusion: &&Exclusion| match time {
+            Some(time) => exclusion.contains_time(time),
+            None => {
+                exclusion.cause == ExclusionCause::Seeding
+                    && exclusion.contains_time((chain.end_time + 1).max(chain.snapshot.time))
+            }
+        };
+        if let Some(exclusion) = self.exclusions.iter().find(is_excluded) {
+            return Err(ArchiveError::Excluded(exclusion.cause));
+        }
         if time.is_none() {
             self.check_end(&chain)?;
         }
@@ -244,15 +255,16 @@ impl RestorePlan {
         visit_objects(store, self.list_pages(store, selection)?, |name, bytes| {
             Ok(applier.push_write(false, &decode_object::<ByteBuf>(name, bytes)?)?)
         })?;
-        let mut version = self.chain.snapshot.cursor.entry.version;
+        let (mut version, mut is_included) = (self.chain.snapshot.cursor.entry.version, true);
         visit_objects(store, self.iter_logs(), |name, bytes| {
             // The writes that a standby has copied together have one version, and are in one object.
             let previous_version = version;
-            for write in decode_object::<Vec<FeedWrite>>(name, bytes)? {
-                if write.version > previous_version
-                    && write.version <= self.max_version
-                    && self.time.is_none_or(|time| write.time <= time)
-                {
+            let writes = decode_object::<Vec<FeedWrite>>(name, bytes)?;
+            for write in writes.into_iter().filter(|write| write.version > previous_version) {
+                // The writes that follow a seeding have the earlier times of their source.
+                is_included &=
+                    write.version <= self.max_version && self.time.is_none_or(|time| write.time <= time);
+                if is_included {
                     applier.push_write(write.clears_partition, &write.mutations)?;
                     version = write.version;
                 }

@@ -9,17 +9,20 @@ use rushkv_types::storage::{Engine, SnapshotId, StorageResult};
 use rushkv_types::{ReplicaId, Slot, WallTime};
 
 use crate::encoding::put_value;
-use crate::{ArchiveResult, Generation, LogName, ObjectStore, PartitionDirectory, SnapshotName};
+use crate::{
+    ArchiveResult, Exclusion, ExclusionCause, Generation, LogName, ObjectStore, PartitionDirectory,
+    SnapshotName,
+};
 
 /// The value of a snapshot's object: the slots of the keys in each page.
 pub(crate) type Manifest = Vec<RangeInclusive<Slot>>;
 
-/// Uploads about `max_bytes` from the start of `log` as one object.
+/// Uploads about `max_bytes` from the start of `log` as one object. No clock has reached `max_time` yet.
 pub fn upload_log(
     (store, engine): (&dyn ObjectStore, &dyn Engine),
     (directory, generation): (PartitionDirectory, Generation),
     log: &RetainedLog,
-    max_bytes: usize,
+    (max_bytes, max_time): (usize, WallTime),
 ) -> ArchiveResult<Result<LogName, LogGap>> {
     let mut reader = rushkv_store::WriteReader::default();
     let start = match log.visit_entries(engine, &mut |entry, payload| {
@@ -28,6 +31,11 @@ pub fn upload_log(
         Ok(start) => start,
         Err(gap) => return Ok(Err(gap)),
     };
+    if let Some(start) = reader.seeding_time {
+        // A page has the writes up to the time at which it was read.
+        Exclusion { cause: ExclusionCause::Seeding, start, end: max_time.max(start) }
+            .upload_object(store, directory)?;
+    }
     let name = LogName {
         generation,
         previous_version: start.entry.version,

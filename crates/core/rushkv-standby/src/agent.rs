@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
 
 use rushkv_resp::{Reply, encode_request, parse_reply};
 use rushkv_types::standby::{
-    Role, TransferData, TransferPayload, TransferReply, TransferRequest, UploadId, decode_message,
-    encode_message,
+    ReplicaPosition, Role, TransferData, TransferPayload, TransferReply, TransferRequest, UploadId,
+    decode_message, encode_message, encode_status_request,
 };
 use rushkv_types::{Duration, Instant, PartitionId, Slot, Version, get_slot_range};
 use xxhash_rust::xxh3::xxh3_64;
@@ -262,7 +262,7 @@ impl Agent {
         let is_waiting =
             task.has_passed_check && self.unchecked_count > 0 || self.is_switch_postponed(partition, task);
         if let Some(side) = self.find_outdated_side(task).filter(|_| !is_waiting) {
-            return Ok((side, encode_message(&TransferRequest::ReadStatus)));
+            return Ok((side, encode_status_request(task.find_log_end(side.get_other()))));
         }
         task.last_step_at = now;
         match if is_waiting { Ok(()) } else { self.check_goal(task) } {
@@ -440,6 +440,13 @@ impl Agent {
 }
 
 impl Task {
+    /// Returns the end of the log of `side` and the time of that status, if `side` is the active one.
+    fn find_log_end(&self, side: Side) -> Option<ReplicaPosition> {
+        let status = self.pair.get_status(side).filter(|_| self.pair.get_state() == PairState::Following)?;
+        let log_end = ReplicaPosition { cursor: status.cursor, time: status.wall_time };
+        (self.pair.find_source() == Some(side)).then_some(log_end)
+    }
+
     /// Handles a status of `side` that shows a step of another agent, which may have changed the other side too.
     fn forget_other_status(&mut self, side: Side) {
         if self.pair.get_state() != PairState::Following {

@@ -1,13 +1,15 @@
 //! Turns committed log entries into the writes that a consumer of the change feed may see.
 
-use rushkv_commands::{Keyspace, MutationBuffer};
+use rushkv_commands::{Change, Keyspace, MutationBuffer};
 use rushkv_types::feed::FeedWrite;
+use rushkv_types::standby::{ControlRecord, decode_message};
 use rushkv_types::storage::{StorageResult, is_continued_payload};
-use rushkv_types::{EntryId, Version};
+use rushkv_types::{EntryId, Version, WallTime};
 
 use crate::batch_index::visit_writes;
 use crate::fragments::FragmentJoiner;
-use crate::payload::Payload;
+use crate::payload::{Mode, Payload};
+use crate::store::CONTROL_KEY;
 
 /// Collects the writes in consecutive entries, of which the first starts a write.
 #[derive(Default)]
@@ -18,8 +20,24 @@ pub struct WriteReader {
     pub last_entry: Option<EntryId>,
     /// The size of the entries so far.
     pub byte_count: usize,
+    /// The time of the first entry that leaves the partition as an incomplete copy of another cluster's.
+    pub seeding_time: Option<WallTime>,
     joiner: FragmentJoiner,
     mutations: MutationBuffer,
+}
+
+/// Returns whether `payload` stores a control record whose role is seeding.
+fn is_seeding_payload(payload: &Payload<'_>) -> StorageResult<bool> {
+    let mut record: Option<ControlRecord> = None;
+    for mutation in payload.iter_mutations() {
+        let mutation = mutation?;
+        if mutation.key == CONTROL_KEY
+            && let Change::PutHeader(header) = mutation.change
+        {
+            record = decode_message(header.value);
+        }
+    }
+    Ok(record.is_some_and(|record| record.role.is_seeding()))
 }
 
 impl WriteReader {
@@ -47,7 +65,12 @@ impl WriteReader {
             self.last_entry = Some(entry);
         }
         let Some(payload) = self.joiner.push_entry(bytes)? else { return Ok(()) };
-        visit_writes(Payload::decode_payload(&payload)?, |payload| {
+        let payload = Payload::decode_payload(&payload)?;
+        if payload.state.mode != Mode::Active && self.seeding_time.is_none() && is_seeding_payload(&payload)?
+        {
+            self.seeding_time = Some(payload.state.time);
+        }
+        visit_writes(payload, |payload| {
             self.mutations.clear();
             for mutation in payload.iter_mutations() {
                 let mutation = mutation?;

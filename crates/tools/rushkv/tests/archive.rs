@@ -9,7 +9,7 @@ use std::net::{TcpListener, TcpStream};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
-use std::time::UNIX_EPOCH;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, ensure};
 use common::secure_cluster::SecureCluster;
@@ -18,6 +18,7 @@ use rushkv_types::retention::{ArchivePolicy, LogRetention, RetentionPolicy};
 use serde_json::Value;
 
 const USER_COUNT: usize = 12;
+const CLOCK_ERROR: Duration = Duration::from_millis(100);
 
 /// A MinIO server on loopback with the bucket `backups`.
 struct BucketServer {
@@ -119,12 +120,17 @@ fn read_users(cluster: &SecureCluster) -> BTreeMap<String, String> {
 
 /// Waits until the archive can restore a time after all earlier writes, and returns that time in RFC 3339.
 fn wait_for_archive(cluster: &SecureCluster, archive: &str) -> String {
+    wait_for_archive_end(cluster, archive, false)
+}
+
+fn wait_for_archive_end(cluster: &SecureCluster, archive: &str, may_have_gap: bool) -> String {
     let min_time = UNIX_EPOCH.elapsed().unwrap().as_millis() as u64 + 1;
     let find_time = || {
         let status: Value =
             serde_json::from_str(&cluster.run_admin_line(&format!("archive status {archive} --json"))?)?;
-        ensure!(status["ranges"].as_array().is_some_and(|ranges| ranges.len() == 1), "{status}");
-        status["ranges"][0][1]
+        let ranges = status["ranges"].as_array().context("no ranges")?;
+        ensure!(ranges.len() == 1 || may_have_gap, "{status}");
+        ranges.last().context("no range")?[1]
             .as_u64()
             .filter(|&time| time >= min_time)
             .with_context(|| status.to_string())?;
@@ -133,6 +139,26 @@ fn wait_for_archive(cluster: &SecureCluster, archive: &str) -> String {
         Ok(line.rsplit(' ').next().context("no time")?.to_owned())
     };
     wait_until(TIMEOUT, find_time).unwrap()
+}
+
+/// Returns a time that follows all earlier writes and precedes all later ones, within the error of the clocks.
+fn read_current_time() -> String {
+    std::thread::sleep(CLOCK_ERROR);
+    let time = jiff::Timestamp::now().to_string();
+    std::thread::sleep(CLOCK_ERROR);
+    time
+}
+
+/// Waits until each server has replaced its progress object in the directory `archive`.
+fn wait_for_progress_upload(archive: &Path) {
+    let start_time = SystemTime::now();
+    let check_objects = || {
+        for entry in archive.join("progress").read_dir()? {
+            ensure!(entry?.metadata()?.modified()? > start_time, "an object is older");
+        }
+        Ok(())
+    };
+    wait_until(TIMEOUT, check_objects).unwrap()
 }
 
 #[test]
@@ -215,17 +241,26 @@ fn feed_and_archive_of_a_standby_have_each_write_of_a_copied_batch() {
         };
         wait_until(TIMEOUT, check_output).unwrap()
     };
+    // The standby's archive advances only while an agent runs.
     let copy_writes = || {
         let _agent = Process(create_command("replicate").spawn().unwrap());
         wait_for_output("status", "lack 0 log entries");
+        wait_for_archive_end(&standby, &archive, true)
     };
     wait_for_output("attach", "");
+    let seeding_time = read_current_time();
     copy_writes();
-    wait_for_archive(&standby, &archive);
     write_users(&active, "first");
-    let (earlier_state, time) = (read_users(&active), wait_for_archive(&standby, &archive));
+    let (earlier_state, time) = (read_users(&active), read_current_time());
+    // No agent runs, so any later time must not become restorable. Three uploads of the progress span a round.
+    for _ in 0..3 {
+        wait_for_progress_upload(directory.path());
+    }
+    let preview = |time: &str| active.run_admin_line(&format!("archive restore {archive} --time {time}"));
+    assert!(preview(&time).unwrap_err().to_string().contains("cannot restore this time"));
     write_users(&active, "second");
     copy_writes();
+    assert!(preview(&seeding_time).unwrap_err().to_string().contains("cannot restore this time"));
 
     let mut command = standby.create_user_command("admin", "changes");
     command.args(["--from-start", "--prefix={user:0}:name"]).stdout(Stdio::piped());
@@ -237,7 +272,6 @@ fn feed_and_archive_of_a_standby_have_each_write_of_a_copied_batch() {
     for expected in ["first", "second"] {
         assert_eq!(updates.next().unwrap()["value"], expected);
     }
-    wait_for_archive(&standby, &archive);
     let (later_state, restore) =
         (read_users(&active), format!("archive restore {archive} --time {time} --apply"));
     let message = standby.run_admin_line(&restore).unwrap_err().to_string();

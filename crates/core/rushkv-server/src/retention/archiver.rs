@@ -10,11 +10,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use rushkv_archive::{
-    ArchiveError, ArchiveProgress, ArchiveResult, Chain, Generation, LogName, ObjectStore,
+    ArchiveError, ArchiveProgress, ArchiveResult, Chain, Exclusion, Generation, LogName, ObjectStore,
     PartitionDirectory, PartitionListing, SnapshotName, SnapshotUpload, list_servers, read_store_time,
     upload_log,
 };
 use rushkv_replication::{Arrival, LogProgress, Replicator};
+use rushkv_store::{Mode, Store};
 use rushkv_types::driver::{Host, JobLane};
 use rushkv_types::retention::{ArchivePolicy, LogCursor, LogGap};
 use rushkv_types::storage::{Engine, SnapshotId, StorageError, StorageResult};
@@ -22,6 +23,7 @@ use rushkv_types::{ClusterId, Duration, Instant, PartitionId, ReplicaId, StoreId
 
 use super::archive_health::ArchiveHealth;
 use super::tuning::archive as tuning;
+use super::write_times::WriteTimes;
 
 /// The state of the uploads of one server.
 pub(crate) struct Archiver {
@@ -88,6 +90,11 @@ struct PartitionArchive {
     /// When the next round starts, or a failed job is repeated.
     next_attempt_at: Instant,
     has_job: bool,
+    /// The counter of the log at the start of the last round.
+    logged_bytes: u64,
+    write_times: WriteTimes,
+    /// An inactive partition has all writes that its source has acknowledged before this time.
+    source_time: WallTime,
     has_finished_round: bool,
     /// [`Instant::NEVER`] while a snapshot is in progress.
     next_snapshot_at: Instant,
@@ -106,7 +113,8 @@ pub(crate) struct ArchiveCompletion(Outcome);
 
 enum Outcome {
     Listed(Owner, ArchiveResult<PartitionListing>),
-    LogUploaded(Owner, ArchiveResult<Result<LogName, LogGap>>),
+    /// Has the exclusion that was stored before the log object.
+    LogUploaded(Owner, Option<Exclusion>, ArchiveResult<Result<LogName, LogGap>>),
     SnapshotOpened(Owner, ReplicaId, StorageResult<(SnapshotId, WallTime)>),
     PageUploaded(Owner, Box<SnapshotUpload>, ArchiveResult<(usize, Option<SnapshotName>)>),
     SnapshotClosed,
@@ -126,6 +134,7 @@ struct UploadedProgress {
 pub(crate) struct Scope<'a> {
     pub host: &'a mut dyn Host,
     pub replicator: &'a mut Replicator,
+    pub data: &'a Store,
     pub now: Instant,
 }
 
@@ -139,6 +148,11 @@ impl Scope<'_> {
 
     fn get_server(&self) -> (ClusterId, StoreId) {
         (self.get_directory(PartitionId::FIRST).cluster, self.replicator.get_member().store)
+    }
+
+    /// Returns a time that no correct clock has reached.
+    fn get_max_time(&self) -> WallTime {
+        self.replicator.get_wall_clock().get_latest_time(self.now).saturating_add(tuning::MAX_TIME_ERROR_MS)
     }
 
     fn get_earliest_time(&self) -> WallTime {
@@ -252,6 +266,9 @@ impl Archiver {
                 round: None,
                 next_attempt_at: now,
                 has_job: false,
+                logged_bytes: 0,
+                write_times: WriteTimes::default(),
+                source_time: 0,
                 has_finished_round: false,
                 next_snapshot_at: now,
                 next_check_at: now,
@@ -262,6 +279,13 @@ impl Archiver {
                 archived_at: self.health.reached_at,
             };
             self.partitions.insert(partition, archive);
+        }
+    }
+
+    /// Records that the inactive `partition` has committed all writes that its source has acknowledged before `time`.
+    pub fn record_source_time(&mut self, partition: PartitionId, time: WallTime) {
+        if let Some(archive) = self.partitions.get_mut(&partition) {
+            archive.source_time = time;
         }
     }
 
@@ -305,6 +329,7 @@ impl Archiver {
                 &ArchiveError::Store("this server lacks the option --archive".to_owned()),
             );
         };
+        self.sample_logs(scope);
         let (earlier, later) =
             (self.partitions.range(..self.next_partition), self.partitions.range(self.next_partition..));
         let is_due = |archive: &PartitionArchive| !archive.has_job && scope.now >= archive.next_attempt_at;
@@ -331,11 +356,33 @@ impl Archiver {
         }
     }
 
+    /// Examines what the partitions have logged since the last tick.
+    fn sample_logs(&mut self, scope: &Scope<'_>) {
+        let max_bytes =
+            (scope.replicator.compute_guaranteed_log_bytes() / 2).max(tuning::MIN_EARLY_ROUND_BYTES);
+        for (&partition, archive) in &mut self.partitions {
+            let (logged_bytes, time) =
+                (scope.replicator.count_logged_bytes(partition), scope.data.get_partition_time(partition));
+            archive.write_times.record_sample(
+                logged_bytes,
+                time,
+                scope.replicator.get_wall_clock(),
+                scope.now,
+            );
+            // A round that waits for a retry has not ended.
+            let is_idle = archive.upload.is_some() && archive.round.is_none();
+            if is_idle && logged_bytes.saturating_sub(archive.logged_bytes) >= max_bytes {
+                archive.next_attempt_at = scope.now;
+            }
+        }
+    }
+
     fn upload_progress(&mut self, scope: &mut Scope<'_>, store: Arc<dyn ObjectStore>, policy: ArchivePolicy) {
         (self.has_new_progress, self.next_progress_at) = (false, Instant::NEVER);
         self.progress.partition_count = scope.replicator.get_map().get_partition_count();
         let min_time = scope.get_earliest_time().saturating_sub(policy.retention_ms);
         self.progress.merge_marks(ArchiveProgress::default(), min_time);
+        self.progress.remove_future_marks(scope.get_max_time());
         let (server, now, is_shared) = (scope.get_server(), scope.now, self.health.is_shared);
         let (mut progress, expected) = (self.progress.clone(), self.stored_progress.clone());
         let upload = move || {
@@ -357,12 +404,16 @@ impl Archiver {
         self.stored_progress = Some(Arc::new(uploaded.progress));
     }
 
-    /// Starts a new generation, because the promoted `partition` cannot continue one.
-    fn handle_gap(&mut self, scope: &mut Scope<'_>, partition: PartitionId, cause: &dyn std::fmt::Display) {
-        tracing::warn!(partition = partition.0, "the archive has a gap until the next snapshot: {cause}");
+    fn report_gap(&mut self, scope: &mut Scope<'_>, partition: PartitionId, cause: &dyn std::fmt::Display) {
+        tracing::warn!(partition = partition.0, "the archive has a gap: {cause}");
         scope.host.count_event("server_archive_gap");
         self.gap_count += 1;
         self.health.record_gap(scope.now);
+    }
+
+    /// Starts a new generation, because the promoted `partition` cannot continue one.
+    fn handle_gap(&mut self, scope: &mut Scope<'_>, partition: PartitionId, cause: &dyn std::fmt::Display) {
+        self.report_gap(scope, partition, cause);
         self.partitions
             .get_mut(&partition)
             .expect("the partition is promoted")
@@ -413,11 +464,19 @@ impl Archiver {
                 Outcome::Listed(owner, PartitionListing::read_recent(&*store, directory, None))
             });
         };
-        let round = archive.round.get_or_insert_with(|| Round {
-            arrival: scope.replicator.get_arrival(scope.now),
-            // A later write can have the same time.
-            time: scope.get_earliest_time().saturating_sub(1),
-            target_version: None,
+        let round = archive.round.get_or_insert_with(|| {
+            archive.logged_bytes = scope.replicator.count_logged_bytes(partition);
+            let max_time = if scope.data.get_mode(partition) == Mode::Active {
+                WallTime::MAX
+            } else {
+                archive.source_time
+            };
+            Round {
+                arrival: scope.replicator.get_arrival(scope.now),
+                // A later write can have the same time.
+                time: scope.get_earliest_time().min(max_time).saturating_sub(1),
+                target_version: None,
+            }
         });
         if round.target_version.is_none() && scope.replicator.confirm_primary(partition, round.arrival) {
             round.target_version = Some(scope.replicator.get_commit_cursor(partition).entry.version);
@@ -433,11 +492,14 @@ impl Archiver {
                 let log = scope.replicator.open_retained_log(partition, Some(cursor));
                 let log = log.and_then(Result::ok).expect("the cursor belongs to this log");
                 (archive.has_job, self.job_count) = (true, self.job_count + 1);
+                let (exclusion, limits) =
+                    (archive.write_times.pending, (tuning::OBJECT_BYTES, scope.get_max_time()));
                 scope.submit_job(JobLane::Archive, move |engine| {
-                    Outcome::LogUploaded(
-                        owner,
-                        upload_log((&*store, engine), (directory, generation), &log, tuning::OBJECT_BYTES),
-                    )
+                    let result =
+                        exclusion.map_or(Ok(()), |exclusion| exclusion.upload_object(&*store, directory));
+                    let result = result
+                        .and_then(|()| upload_log((&*store, engine), (directory, generation), &log, limits));
+                    Outcome::LogUploaded(owner, exclusion, result)
                 });
             }
             _ => {
@@ -650,15 +712,21 @@ impl Archiver {
                     self.adopt_listing(scope, owner.partition, &listing)
                 }
             }
-            Outcome::LogUploaded(owner, result) => match self.finish_round_job(scope, owner, result) {
-                Some((PartitionArchive { upload: Some(upload), .. }, Ok(name))) => {
-                    upload.cursor = name.cursor;
-                    (upload.log_bytes, upload.log_count) =
-                        (upload.log_bytes + name.byte_count, upload.log_count + 1);
+            Outcome::LogUploaded(owner, exclusion, result) => {
+                match self.finish_round_job(scope, owner, result) {
+                    Some((PartitionArchive { upload: Some(upload), write_times, .. }, Ok(name))) => {
+                        upload.cursor = name.cursor;
+                        (upload.log_bytes, upload.log_count) =
+                            (upload.log_bytes + name.byte_count, upload.log_count + 1);
+                        if let Some(exclusion) = exclusion {
+                            write_times.record_upload(exclusion);
+                            self.report_gap(scope, owner.partition, &exclusion.cause);
+                        }
+                    }
+                    Some((_, Err(gap))) => self.handle_gap(scope, owner.partition, &gap),
+                    _ => {}
                 }
-                Some((_, Err(gap))) => self.handle_gap(scope, owner.partition, &gap),
-                _ => {}
-            },
+            }
             Outcome::SnapshotOpened(owner, replica, Ok(opened)) => {
                 self.start_snapshot(scope, owner, replica, opened)
             }

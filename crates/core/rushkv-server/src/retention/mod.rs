@@ -5,6 +5,7 @@ pub(crate) mod archiver;
 pub(crate) mod feed;
 pub(crate) mod transfer;
 mod tuning;
+mod write_times;
 
 use rushkv_types::driver::{Host, JobOutput};
 use rushkv_types::{Instant, PartitionId};
@@ -36,6 +37,7 @@ impl Server {
         feed_deadline.min(self.archiver.advance_uploads(&mut Scope {
             host,
             replicator: &mut self.replicator,
+            data: &self.store,
             now: self.now,
         }))
     }
@@ -56,7 +58,8 @@ impl Server {
                 self.handle_transfer_completion(host, *output.downcast().expect("the type has been checked"))
             }
             Err(output) => {
-                let scope = &mut Scope { host, replicator: &mut self.replicator, now: self.now };
+                let scope =
+                    &mut Scope { host, replicator: &mut self.replicator, data: &self.store, now: self.now };
                 self.archiver
                     .handle_completion(scope, *output.downcast().expect("the output has one of three types"));
             }

@@ -12,7 +12,7 @@ use rushkv_types::driver::{Host, JobLane};
 use rushkv_types::retention::{LogCursor, LogGap};
 use rushkv_types::standby::{
     ControlRecord, Location, Referral, ReplicaPosition, Role, TransferData, TransferPayload, TransferReply,
-    TransferRequest, TransferStatus, UploadId, decode_message, encode_message,
+    TransferRequest, TransferStatus, UploadId, decode_log_end, decode_message, encode_message,
 };
 use rushkv_types::storage::{Engine, StorageResult};
 use rushkv_types::{Epoch, FeatureVersion, PartitionId, Version};
@@ -176,6 +176,13 @@ impl Server {
             return Some(Wait::Confirmation(partition));
         }
         let status = TransferStatus { key_count, ..self.build_transfer_status(partition, record) };
+        if matches!(transfer, TransferRequest::ReadStatus)
+            && let Some(log_end) = decode_log_end(request.commands[0].arguments[3])
+            && let Some(Role::Following(position)) = status.record.as_ref().map(|record| &record.role)
+            && position.cursor.entry == log_end.cursor.entry
+        {
+            self.archiver.record_source_time(partition, log_end.time);
+        }
         match transfer {
             TransferRequest::ReadPage { start, next_key, max_bytes } => {
                 self.read_page(host, &request.header, status, (start, next_key.to_vec()), max_bytes)

@@ -46,6 +46,10 @@ pub(super) mod archive {
     /// The status reports a lag that exceeds two intervals by this much, and a gap for this long.
     pub const REPORTED_LAG_MARGIN: Duration = Duration::from_secs(10);
     pub const GAP_REPORT_DURATION: Duration = Duration::from_secs(3_600);
+    /// A period is not restorable if the times of its writes differ from the primary's clock by more.
+    pub const MAX_TIME_ERROR_MS: u64 = 1_000;
+    /// A round starts early after half of the size that the log is sure to retain, but at least after this.
+    pub const MIN_EARLY_ROUND_BYTES: u64 = 64 << 10;
     pub const MAX_ERROR_BYTES: usize = 400;
     pub const PROGRESS_UPLOADS_PER_ROUND: u64 = 5;
     pub const TICK_INTERVAL: Duration = Duration::from_millis(100);

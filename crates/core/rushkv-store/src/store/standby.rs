@@ -5,7 +5,7 @@
 
 use rushkv_commands::{Change, Header, Key, Keyspace, MutationBuffer, ObjectType};
 use rushkv_types::standby::{ControlRecord, Role, decode_message, encode_message};
-use rushkv_types::{PartitionId, Version};
+use rushkv_types::{PartitionId, Version, WallTime};
 
 use super::fragmenting::FragmentedWrite;
 use super::{Execution, Store, get_partition, get_partition_mut};
@@ -21,6 +21,11 @@ pub const CONTROL_KEY: Key<'static> = Key { keyspace: Keyspace::Hidden, name: b"
 pub struct MalformedPayload;
 
 impl Store {
+    /// Returns the time of a partition after its pending writes, or 0 without an open cache.
+    pub fn get_partition_time(&self, id: PartitionId) -> WallTime {
+        self.get_pending_state(id).map_or(0, |state| state.time)
+    }
+
     /// Returns the mode of a partition after its pending writes. One without a cache counts as active.
     #[inline]
     pub fn get_mode(&self, id: PartitionId) -> Mode {
@@ -92,7 +97,13 @@ impl Store {
         let is_large = mutation_count.map_err(|_| MalformedPayload)? * WORK_UNITS_PER_MUTATION
             > self.settings.max_inline_work;
 
-        let mut state = PartitionState { time: own_state.time.max(copied.state.time), ..copied.state };
+        // All entries of a seeding have the time of its start, so that the archive excludes one period and keeps its past.
+        let time = match record.role {
+            Role::Empty => own_state.time.max(call.wall_time),
+            _ if record.role.is_seeding() => own_state.time,
+            _ => own_state.time.max(copied.state.time),
+        };
+        let mut state = PartitionState { time, ..copied.state };
         state.mode = match record.role {
             Role::Active(_) => Mode::Active,
             Role::Empty => Mode::Reset,

@@ -3,6 +3,7 @@
 use rushkv_archive::{KeySelection, ObjectStore};
 use rushkv_types::PartitionId;
 use rushkv_types::retention::ArchivePolicy;
+use rushkv_types::storage::DiskSpace;
 
 use crate::harness::{POWER_LOSS, Script, run_adjusted_script};
 use crate::status_advice::fetch_status;
@@ -91,4 +92,52 @@ fn new_primary_continues_the_live_generation_instead_of_an_abandoned_later_one()
         assert_eq!(store.list_names("/log/0000000002"), [""; 0]);
         assert_eq!(script.count_probe("server_archive_gap"), 0);
     });
+}
+
+#[test]
+fn writes_that_a_step_of_all_clocks_misdates_are_not_restorable() {
+    for shift_ms in [20_000, -20_000] {
+        run_archive_script(|script| {
+            // The injector permits no fault of all clocks.
+            let shift_clocks = |script: &mut Script, shift_ms| {
+                script.simulation.world.clocks.iter_mut().for_each(|clock| clock.wall_offset_ms += shift_ms)
+            };
+            script.run_for(25_000);
+            script.execute_command("SET {s}:key first");
+            shift_clocks(script, shift_ms);
+            script.run_for(3_000);
+            let (world, primary) = (&script.simulation.world, script.get_primary());
+            let time = world.clocks[primary].read_wall(world.now);
+            script.execute_command("SET {s}:key second");
+            script.run_for(3_000);
+            shift_clocks(script, -shift_ms);
+            script.run_for(30_000);
+            let (progress, listing) = script.simulation.read_archive(PartitionId::FIRST).unwrap();
+            let ranges = listing.list_ranges(&progress);
+            assert!(
+                ranges.len() == 2 && ranges.iter().all(|range| !range.contains(&time)),
+                "{time} {ranges:?}"
+            );
+            assert!(is_restorable(script));
+            assert!(fetch_archive_warnings(script).iter().any(|text| text.contains("has had a gap")));
+        });
+    }
+}
+
+#[test]
+fn log_is_uploaded_early_before_a_small_disk_trims_it() {
+    let script = &mut Script::start_cluster(1, |plan| plan.tuning.checkpoint_interval_ms = 100);
+    for machine in script.get_members() {
+        let space = DiskSpace { capacity_bytes: Some(1 << 20), ..DiskSpace::default() };
+        script.simulation.world.machines[machine].device.space = space;
+    }
+    script.simulation.enable_retention(u64::MAX).unwrap();
+    script.simulation.enable_archive(ArchivePolicy { retention_ms: 600_000, interval_ms: 10_000 }).unwrap();
+    script.wait_for_probe("server_archive_snapshot_written");
+    for _ in 0..250 {
+        script.execute_command(&format!("SET key {}", "v".repeat(4_000)));
+        script.run_for(20);
+    }
+    script.run_for(11_000);
+    assert_eq!(script.count_probe("server_archive_gap"), 0);
 }
