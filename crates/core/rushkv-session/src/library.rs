@@ -38,6 +38,11 @@ impl RetryStyle {
     }
 }
 
+/// Returns whether the library is known to repeat a pipeline of any size after one timeout for all its replies.
+pub fn repeats_slow_bulk_load(library_name: &str) -> bool {
+    matches_library(library_name, &["go-redis"])
+}
+
 /// Returns whether the library may have one timeout for all replies of a pipeline, and then repeat it, as go-redis does.
 pub fn may_repeat_slow_pipeline(library_name: &str) -> bool {
     RetryStyle::from_library_name(library_name) == RetryStyle::Unknown

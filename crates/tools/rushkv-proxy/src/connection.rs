@@ -369,9 +369,11 @@ impl<Stream: AsyncRead + AsyncWrite + Unpin> Connection<Stream> {
 
     /// Returns whether replies no longer restart the reply timeout. Once that has elapsed, the rest of the pipeline fails.
     fn limit_pipeline_duration(&mut self, now: Instant) -> io::Result<bool> {
-        let is_exhausted = self.pipeline_duration.is_exhausted(now)
+        let library_name = &self.session.state.library_name;
+        let is_exhausted = self.pipeline_duration.is_exhausted(now, library_name)
             && self.has_pipeline_timeout()
-            && self.socket.tcp_state.count_unread_bytes()? == 0;
+            && (rushkv_session::repeats_slow_bulk_load(library_name)
+                || self.socket.tcp_state.count_unread_bytes()? == 0);
         self.session.requests.has_timed_out = is_exhausted && self.has_reply_timeout_elapsed(now);
         Ok(is_exhausted)
     }

@@ -1,8 +1,9 @@
 //! Bounds the total duration of a pipeline with a write. go-redis has one timeout of 5 s for all replies, and then repeats it.
 //!
 //! Replies restart the reply timeout only during the first [`MAX_PROGRESS_DURATION`]. A *bulk load* is exempt, because it may take
-//! any time. The limits between the two are those of the requests that a server accepts at once.
+//! any time, unless its library is named go-redis. The limits between the two are those of the requests that a server accepts at once.
 
+use rushkv_session::repeats_slow_bulk_load;
 use rushkv_types::{Duration, Instant};
 
 /// With the default reply timeout and [`READ_AHEAD_DELAY`], a pipeline takes about 4 s.
@@ -54,8 +55,9 @@ impl PipelineDuration {
 
     /// Returns whether further replies must not restart the reply timeout, provided that the socket has no unread input.
     #[inline]
-    pub fn is_exhausted(&self, now: Instant) -> bool {
-        now - self.started_at >= MAX_PROGRESS_DURATION && !self.is_bulk_load()
+    pub fn is_exhausted(&self, now: Instant, library_name: &str) -> bool {
+        now - self.started_at >= MAX_PROGRESS_DURATION
+            && (!self.is_bulk_load() || repeats_slow_bulk_load(library_name))
     }
 }
 
@@ -71,8 +73,9 @@ mod tests {
             let mut duration = PipelineDuration::default();
             duration.record_input(request_count * request_bytes);
             duration.record_execution(2, 2 * request_bytes);
-            assert!(!duration.is_exhausted(Instant::ZERO + READ_AHEAD_DELAY));
-            let is_exhausted = duration.is_exhausted(Instant::ZERO + MAX_PROGRESS_DURATION);
+            assert!(!duration.is_exhausted(Instant::ZERO + READ_AHEAD_DELAY, "go-redis"));
+            assert!(duration.is_exhausted(Instant::ZERO + MAX_PROGRESS_DURATION, "go-redis"));
+            let is_exhausted = duration.is_exhausted(Instant::ZERO + MAX_PROGRESS_DURATION, "");
             assert_eq!(is_exhausted, expected, "{request_count} requests of {request_bytes} bytes");
         }
     }

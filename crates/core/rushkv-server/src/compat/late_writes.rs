@@ -299,14 +299,16 @@ impl Server {
             return false;
         } else if self.superseded_writes.is_superseded(request) {
             "has executed a later write of the key since the input ended"
-        } else if self
-            .clients
-            .get_connection(origin.connection)
-            .is_some_and(|connection| connection.refuses_writes)
-        {
-            "has ended an earlier blocking command, because the input ended"
         } else {
-            return false;
+            match self.clients.get_connection(origin.connection) {
+                Some(connection) if connection.refuses_writes => {
+                    "has ended an earlier blocking command, because the input ended"
+                }
+                Some(connection) if self.exceeds_pipeline_timeout(connection, request) => {
+                    "was not reached before go-redis would repeat the pipeline (see --reply-timeout)"
+                }
+                _ => return false,
+            }
         };
         host.count_event("server_abandoned_write_refused");
         // A native client repeats the write if its caller still waits.

@@ -9,14 +9,16 @@
 
 use rushkv_client::MIN_REPLY_TIMEOUT;
 use rushkv_resp::native::Envelope;
+use rushkv_session::repeats_slow_bulk_load;
 use rushkv_types::driver::{ConnectionId, Host};
 use rushkv_types::{Duration, Instant, PartitionId, Version};
 
 use crate::Server;
 use crate::compat::late_writes::MIN_FREEZE_DURATION;
 use crate::executor::execution::Submission;
-use crate::executor::request::{Operation, Origin};
+use crate::executor::request::{Operation, Origin, Request};
 use crate::frontend::clients::Clients;
+use crate::frontend::connection::Connection;
 use crate::frontend::local::CommandResult;
 
 /// The starts of the reply timeout of one connection.
@@ -26,12 +28,15 @@ pub(crate) struct ReplyTimes {
     replied_at: Option<Instant>,
     /// The latest output that did not start with an error. The requests behind a failed one get no further timeout.
     succeeded_at: Instant,
+    /// The first flush since the connection last had no unanswered request.
+    started_at: Option<Instant>,
 }
 
 impl ReplyTimes {
     #[inline]
     pub(crate) fn record_flush(&mut self, has_unanswered_request: bool, now: Instant) {
         self.replied_at = has_unanswered_request.then(|| self.replied_at.unwrap_or(now));
+        self.started_at = has_unanswered_request.then(|| self.started_at.unwrap_or(now));
     }
 
     #[inline]
@@ -113,6 +118,17 @@ impl Server {
         let elapsed = self.clients.find_wait_start(id).map_or(Duration::ZERO, |time| self.now - time);
         (self.clients.risks_resend(Origin::new_ordered(id), self.now))
             .then(|| self.settings.reply_timeout.saturating_sub(elapsed))
+    }
+
+    /// Returns whether the write `request` of `connection` must be refused, so that its pipeline ends before its library repeats it.
+    /// The default limit is 3.5 s, which leaves 1.5 s for the refusals.
+    #[inline]
+    pub(crate) fn exceeds_pipeline_timeout(&self, connection: &Connection, request: &Request<'_>) -> bool {
+        (connection.reply_times.started_at)
+            .is_some_and(|time| (self.now - time) * 3 >= self.settings.reply_timeout * 7)
+            && repeats_slow_bulk_load(&connection.session.library_name)
+            && request.is_unrepeatable()
+            && !request.can_block()
     }
 
     /// Submits `RKV.PARTITION N FENCE`: an empty transaction, which takes the place of the write with the same `envelope`.

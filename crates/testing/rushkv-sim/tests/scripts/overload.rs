@@ -235,5 +235,5 @@ fn pipelines_that_wait_for_write_capacity_take_turns() {
         use_little_memory(plan);
         plan.tuning.max_waiting_requests = 200;
     };
-    check_slow_load(park_fewer_requests, "go-redis", 600, 1_000);
+    check_slow_load(park_fewer_requests, "unknown", 600, 1_000);
 }

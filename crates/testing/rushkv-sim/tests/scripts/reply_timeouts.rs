@@ -149,6 +149,24 @@ fn short_pipeline_of_slow_writes_is_answered_within_the_timeout_of_go_redis() {
 }
 
 #[test]
+fn bulk_load_of_go_redis_is_answered_within_its_timeout() {
+    let script = &mut Script::start_cluster(1, |plan| {
+        (plan.tuning.min_failure_timeout_ms, plan.tuning.max_failure_timeout_ms) = (400, 400);
+        plan.tuning.max_waiting_requests = 2;
+    });
+    let session = script.open_library_session(script.get_primary(), "go-redis");
+    script.inject_fault(&script.get_members(), FaultKind::SlowDiskMs(50), 8_000);
+    let start_time = script.simulation.world.now;
+    script.send_lines(session, &["INCR {t}"; 1_000].join("\n"));
+    let replies: Vec<_> = (0..1_000).map(|_| script.read_session_text(session)).collect();
+    let duration_ms = (script.simulation.world.now - start_time) / MILLISECOND;
+    assert!(duration_ms < 5_000, "go-redis would have sent the pipeline again after {duration_ms} ms");
+    let applied_count = replies.iter().take_while(|reply| *reply != "TIMEDOUT").count();
+    assert!(applied_count > 0 && replies[applied_count..].iter().all(|reply| reply == "TIMEDOUT"));
+    assert_eq!(script.execute_in_session(session, "INCR {t}"), (applied_count + 1).to_string());
+}
+
+#[test]
 fn write_in_flight_survives_a_freeze_of_the_whole_cluster() {
     run_script(|script| {
         let members @ [primary, first, second] = script.get_members();
