@@ -12,7 +12,7 @@ use rushkv_resp::native::{Batch, Envelope};
 use rushkv_resp::{Protocol, ReplyWriter};
 use rushkv_types::{Epoch, Random, Version, WallTime};
 
-pub use self::batch::{is_transaction_delimiter, split_steps};
+pub use self::batch::{BatchVersions, WRITE_SEPARATOR_KEY, is_transaction_delimiter, split_steps};
 pub use self::clear::{ClearAdmission, admit_clear};
 use crate::collection::encode_member_element;
 use crate::command::Command;
@@ -117,6 +117,10 @@ pub struct RequestOptions<'a> {
     /// Refuses the transaction, or the first one of a batch that has a [`crate::SessionAnnotation`]. A retry whose reply is stored
     /// still gets that reply.
     pub has_lost_watch: bool,
+    /// See [`BatchVersions`].
+    pub batch_versions: BatchVersions,
+    /// The index of the step after which a batch ends, because a blocked request must run next.
+    pub last_batch_step: Option<usize>,
     /// The subscribers.
     pub audience: Audience<'a>,
 }
@@ -151,7 +155,7 @@ impl<'a> Request<'a> {
 /// The result of an execution, besides the reply and the mutations.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Outcome {
-    /// [`Environment::get_write_version`] if there are mutations, the original version if an enveloped write was repeated, else 0.
+    /// The version of the last write if there are mutations, the original version if an enveloped write was repeated, else 0.
     pub version: Version,
     /// There is no reply and no mutation, because the result depends on which clock is correct.
     pub is_time_doubtful: bool,
@@ -181,7 +185,7 @@ pub fn execute_request(
         execution.discard_output();
         return Err(Miss);
     };
-    let is_time_doubtful = execution.is_time_doubtful;
+    let Execution { is_time_doubtful, environment, .. } = execution;
     let version = if mutations.is_empty() {
         repeated_version.unwrap_or(Version::NONE)
     } else {
@@ -238,6 +242,8 @@ pub(crate) struct Execution<'a> {
     /// The view, plus the mutations that later commands of the request must see.
     overlay: Overlay<'a>,
     environment: Environment,
+    /// The initial [`Environment::next_version`], which a batch advances.
+    first_version: Version,
     options: &'a RequestOptions<'a>,
     client_id: Option<u64>,
     is_time_doubtful: bool,
@@ -260,6 +266,7 @@ impl<'a> Execution<'a> {
         Self {
             overlay: Overlay::new(view),
             environment,
+            first_version: environment.next_version,
             options,
             client_id: None,
             is_time_doubtful: false,
@@ -643,5 +650,6 @@ impl<'a> Execution<'a> {
     fn discard_output(&mut self) {
         self.reply.buffer.truncate(self.reply_offset);
         self.mutations.clear();
+        self.environment.next_version = self.first_version;
     }
 }

@@ -8,7 +8,7 @@ use rushkv_resp::native::{Batch, Envelope};
 use rushkv_types::Version;
 
 use crate::command::Command;
-use crate::execute::{Request, RequestBody, RequestOptions, Watch};
+use crate::execute::{BatchVersions, Request, RequestBody, RequestOptions, Watch};
 use crate::handlers::blocking::BlockingMode;
 use crate::publications::{Audience, ReceiverCounter};
 use crate::scripting::{ScriptAccess, ScriptEngine};
@@ -46,6 +46,8 @@ pub struct OwnedRequest {
     writes_receipt: bool,
     full_disk_error: Option<String>,
     has_lost_watch: bool,
+    batch_versions: BatchVersions,
+    last_batch_step: Option<usize>,
     receiver_counter: Option<Arc<dyn ReceiverCounter>>,
     receives_events: bool,
     /// The scripts that the commands name, and the key prefixes that restrict them.
@@ -93,6 +95,12 @@ impl OwnedRequest {
             writes_receipt: request.options.writes_receipt,
             full_disk_error: request.options.full_disk_error.map(str::to_owned),
             has_lost_watch: request.options.has_lost_watch,
+            last_batch_step: request.options.last_batch_step,
+            // The version of a job's write is fixed before it runs.
+            batch_versions: match request.options.batch_versions {
+                BatchVersions::Shared => BatchVersions::Shared,
+                BatchVersions::Consecutive | BatchVersions::Single => BatchVersions::Single,
+            },
             receiver_counter: request.options.audience.counter.cloned(),
             receives_events: request.options.audience.receives_events,
             scripts: request
@@ -134,6 +142,8 @@ impl OwnedRequest {
             buffer: None,
             full_disk_error: self.full_disk_error.as_deref(),
             has_lost_watch: self.has_lost_watch,
+            batch_versions: self.batch_versions,
+            last_batch_step: self.last_batch_step,
             audience: Audience {
                 counter: self.receiver_counter.as_ref(),
                 receives_events: self.receives_events,

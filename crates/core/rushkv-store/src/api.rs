@@ -133,7 +133,8 @@ pub struct Call {
 pub enum Outcome<'a> {
     /// The reply depends on committed state only. It needs the lease.
     Read,
-    /// The caller must append this payload at [`Call::next_version`], and reply when that version commits.
+    /// The caller must append this payload at [`Call::next_version`], or after the empty entries of
+    /// [`rushkv_commands::BatchVersions::Consecutive`], and reply when it commits.
     Write(&'a [u8]),
     /// The reply logs nothing but depends on a pending write. It needs that commit, and the lease.
     WaitForCommit(Version),

@@ -73,4 +73,4 @@ pub use store::{
     CONTROL_KEY, MalformedPayload, PREFETCH_KEYS, Store, compute_untouched_time, iter_written_keys,
 };
 pub use transfer::{LogBatch, read_transfer_page};
-pub use write_reader::WriteReader;
+pub use write_reader::{WriteReader, count_write_separators};

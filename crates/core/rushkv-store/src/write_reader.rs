@@ -1,6 +1,6 @@
 //! Turns committed log entries into the writes that a consumer of the change feed may see.
 
-use rushkv_commands::{Change, Keyspace, MutationBuffer};
+use rushkv_commands::{Change, Keyspace, MutationBuffer, WRITE_SEPARATOR_KEY};
 use rushkv_types::feed::FeedWrite;
 use rushkv_types::standby::{ControlRecord, decode_message};
 use rushkv_types::storage::{StorageResult, is_continued_payload};
@@ -8,8 +8,17 @@ use rushkv_types::{EntryId, Version, WallTime};
 
 use crate::batch_index::visit_writes;
 use crate::fragments::FragmentJoiner;
-use crate::payload::{Mode, Payload};
+use crate::payload::{Mode, Payload, iter_entry_mutations};
 use crate::store::CONTROL_KEY;
+
+/// Returns the number of writes in `entry` besides its last. See [`rushkv_commands::BatchVersions::Consecutive`].
+pub fn count_write_separators(entry: &[u8]) -> usize {
+    iter_entry_mutations(entry)
+        .into_iter()
+        .flatten()
+        .filter(|mutation| mutation.key == WRITE_SEPARATOR_KEY)
+        .count()
+}
 
 /// Collects the writes in consecutive entries, of which the first starts a write.
 #[derive(Default)]
@@ -22,6 +31,7 @@ pub struct WriteReader {
     pub byte_count: usize,
     /// The time of the first entry that leaves the partition as an incomplete copy of another cluster's.
     pub seeding_time: Option<WallTime>,
+    separates_batches: bool,
     joiner: FragmentJoiner,
     mutations: MutationBuffer,
 }
@@ -41,6 +51,12 @@ fn is_seeding_payload(payload: &Payload<'_>) -> StorageResult<bool> {
 }
 
 impl WriteReader {
+    /// Returns a reader that yields each write of a client's batch with its own version. Such a version can precede the end of
+    /// the last entry that an engine has applied, so an archive must not use it.
+    pub fn with_separate_writes() -> Self {
+        Self { separates_batches: true, ..Self::default() }
+    }
+
     /// Like [`Self::push_entry`], and returns whether to continue: not once a write has ended beyond `max_bytes`.
     pub fn push_bounded(
         &mut self,
@@ -71,22 +87,28 @@ impl WriteReader {
             self.seeding_time = Some(payload.state.time);
         }
         visit_writes(payload, |payload| {
-            self.mutations.clear();
+            let (first_index, mut separator_count) = (self.writes.len(), 0);
             for mutation in payload.iter_mutations() {
                 let mutation = mutation?;
                 if mutation.key.keyspace == Keyspace::User && is_selected(mutation.key.name) {
                     self.mutations.push_change(mutation.key, mutation.change);
+                } else if self.separates_batches && mutation.key == WRITE_SEPARATOR_KEY {
+                    self.finish_write(entry.version + separator_count, &payload);
+                    // A standby has no entries for the versions of the active side.
+                    separator_count += u64::from(payload.state.mode == Mode::Active);
                 }
             }
-            if payload.clears_partition || !self.mutations.is_empty() {
-                self.writes.push(FeedWrite {
-                    version: entry.version,
-                    time: payload.state.time,
-                    clears_partition: payload.clears_partition,
-                    mutations: self.mutations.as_bytes().to_vec().into(),
-                });
-            }
+            self.finish_write(entry.version + separator_count, &payload);
+            self.writes[first_index..].iter_mut().for_each(|write| write.version -= separator_count);
             Ok(())
         })
+    }
+
+    fn finish_write(&mut self, version: Version, &Payload { state, clears_partition, .. }: &Payload<'_>) {
+        if clears_partition || !self.mutations.is_empty() {
+            let mutations = self.mutations.as_bytes().to_vec().into();
+            self.writes.push(FeedWrite { version, time: state.time, clears_partition, mutations });
+            self.mutations.clear();
+        }
     }
 }

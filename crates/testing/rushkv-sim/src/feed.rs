@@ -229,7 +229,7 @@ fn check_events(
             },
             |start| start.entry.version.0 as usize,
         );
-        let mut reader = WriteReader::default();
+        let mut reader = WriteReader::with_separate_writes();
         for (entry, payload) in entries.iter().zip(payloads).take(end_index).skip(start_index) {
             reader
                 .push_entry(entry.id, payload, |_| true)

@@ -53,7 +53,7 @@ impl ChangeFeed {
         let (event_sender, event_receiver) = unbounded_channel();
         let deadline = Instant::now() + config.settings.call_timeout.min(MAX_TIMEOUT);
         let mut feed = Self {
-            core: FeedCore::new(config.settings.addresses.clone(), options),
+            core: FeedCore::new(config.settings.list_known_addresses(), options),
             config: Arc::new(config),
             tasks: JoinSet::new(),
             task_handles: BTreeMap::new(),

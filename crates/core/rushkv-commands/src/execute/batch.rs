@@ -5,12 +5,29 @@
 
 use rushkv_resp::ReplyWriter;
 use rushkv_resp::native::Batch;
-use rushkv_types::Random;
+use rushkv_types::{Random, Version};
 
 use super::{Abort, Execution};
 use crate::command::Command;
+use crate::mutation::{Change, MutationMark};
 use crate::once::is_batch_complete;
+use crate::view::{Key, Keyspace, Miss};
 use crate::watch_records::SessionAnnotation;
+
+/// The deletion of this key, which never exists, ends each write of a batch but the last.
+pub const WRITE_SEPARATOR_KEY: Key<'static> = Key { keyspace: Keyspace::Hidden, name: b"n" };
+
+/// How the writes of a batch get their versions.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum BatchVersions {
+    /// They share one, and a reader of the log sees only their net effect.
+    #[default]
+    Shared,
+    /// Each has the next version. The caller logs one empty entry for each [`WRITE_SEPARATOR_KEY`], and then the mutations.
+    Consecutive,
+    /// The batch ends before its second write.
+    Single,
+}
 
 /// Returns whether `command` delimits a transaction inside a batch.
 #[inline]
@@ -44,11 +61,17 @@ impl Execution<'_> {
         self.reply.write_array_header(step_count);
         let (header_end, mut random) = (self.reply.buffer.len(), Random::new(self.environment.seed));
         let (mut executed_count, mut mutation_count, mut is_missing) = (0, 0, false);
-        let mut first_reply_bytes = 0;
-        for step in split_steps(commands) {
+        let (mut first_reply_bytes, mut has_write) = (0, false);
+        for step in split_steps(commands).take(self.find_step_limit(commands)) {
             self.overlay.absorb_mutations(self.mutations)?;
             self.environment.seed = random.draw_u64();
-            let (reply_length, mutation_offset) = (self.reply.buffer.len(), self.mutations.mark_offset());
+            let mark = (self.reply.buffer.len(), self.mutations.mark_offset(), self.environment.next_version);
+            if self.options.batch_versions == BatchVersions::Consecutive
+                && step.iter().any(Command::is_write)
+                && std::mem::replace(&mut has_write, true)
+            {
+                is_missing |= self.begin_next_write().is_err();
+            }
             let result = self.run_step(step);
             let is_refused = matches!(result, Err(Abort::Refused(_)));
             match result {
@@ -56,22 +79,19 @@ impl Execution<'_> {
                 Err(Abort::Miss) => is_missing = true,
                 Err(Abort::Oversized(_)) if is_missing => break,
                 Err(Abort::Refused(error)) => {
-                    self.reply.buffer.truncate(reply_length);
-                    self.mutations.truncate(mutation_offset);
+                    self.undo_step(mark);
                     self.continue_purges(&error, step)?;
                     self.reply.write_error(error);
                 }
                 Err(Abort::DoubtfulTime) if executed_count > 0 => {
-                    self.reply.buffer.truncate(reply_length);
-                    self.mutations.truncate(mutation_offset);
+                    self.undo_step(mark);
                     break;
                 }
                 result => result?,
             }
             if self.reply.buffer.len() - header_end > batch.max_reply_bytes as usize {
                 first_reply_bytes = self.reply.buffer.len() - header_end;
-                self.reply.buffer.truncate(reply_length);
-                self.mutations.truncate(mutation_offset);
+                self.undo_step(mark);
                 break;
             }
             executed_count += 1;
@@ -80,7 +100,7 @@ impl Execution<'_> {
                 break;
             }
             if executed_count < step_count {
-                mutation_count += self.mutations.iter_from(mutation_offset).count() as u64;
+                mutation_count += self.mutations.iter_from(mark.1).count() as u64;
                 // All writes of a request share its version, so a later one would not change a version that has
                 // been reported.
                 if self.mutations.is_version_reported
@@ -94,15 +114,45 @@ impl Execution<'_> {
             return Err(Abort::Miss);
         }
         if executed_count < step_count {
-            let mut header = Vec::new();
-            let mut writer = ReplyWriter::new(&mut header, self.reply.protocol);
-            match executed_count {
-                0 => writer.write_unsigned(first_reply_bytes as u64),
-                _ => writer.write_array_header(executed_count),
-            }
-            self.reply.buffer.splice(self.reply_offset..header_end, header);
+            self.replace_reply_header(header_end, executed_count, first_reply_bytes);
         }
         Ok(())
+    }
+
+    /// Returns the number of steps of `commands` that the options permit.
+    #[inline]
+    fn find_step_limit(&self, commands: &[Command<'_>]) -> usize {
+        let limit = self.options.last_batch_step.map_or(usize::MAX, |index| index + 1);
+        if self.options.batch_versions != BatchVersions::Single {
+            return limit;
+        }
+        let mut writes =
+            split_steps(commands).enumerate().filter(|(_, step)| step.iter().any(Command::is_write));
+        writes.nth(1).map_or(limit, |(index, _)| index.min(limit))
+    }
+
+    /// Gives the following mutations the next version.
+    fn begin_next_write(&mut self) -> Result<(), Miss> {
+        self.mutations.push_change(WRITE_SEPARATOR_KEY, Change::DeleteHeader);
+        self.environment.next_version += 1;
+        // The store needs the header of each key that is changed.
+        self.overlay.get_base().get_header(WRITE_SEPARATOR_KEY).map(drop)
+    }
+
+    fn undo_step(&mut self, (reply_length, mutation_offset, version): (usize, MutationMark, Version)) {
+        self.reply.buffer.truncate(reply_length);
+        self.mutations.truncate(mutation_offset);
+        self.environment.next_version = version;
+    }
+
+    fn replace_reply_header(&mut self, header_end: usize, executed_count: usize, first_reply_bytes: usize) {
+        let mut header = Vec::new();
+        let mut writer = ReplyWriter::new(&mut header, self.reply.protocol);
+        match executed_count {
+            0 => writer.write_unsigned(first_reply_bytes as u64),
+            _ => writer.write_array_header(executed_count),
+        }
+        self.reply.buffer.splice(self.reply_offset..header_end, header);
     }
 
     #[inline]

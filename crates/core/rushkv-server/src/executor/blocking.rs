@@ -16,7 +16,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use rushkv_commands::{BlockingMode, Command, RequestBody, View, read_last_stream_id};
+use rushkv_commands::{BlockingMode, Command, RequestBody, View, read_last_stream_id, split_steps};
 use rushkv_replication::{Arrival, Route};
 use rushkv_store::{Call, iter_written_keys};
 use rushkv_types::driver::Host;
@@ -149,6 +149,21 @@ impl BlockedRequests {
         self.slots.get(&header.slot).is_some_and(|slot| slot.has_running_request)
             && !header.has_precedence
             && !header.has_passed_long_queue
+    }
+
+    /// Returns the index of the first step of a batch in `slot` that may wake a request, which precedes the later steps.
+    #[inline]
+    pub(crate) fn find_waking_step(&self, slot: Slot, body: RequestBody<'_>) -> Option<usize> {
+        let RequestBody::Batch(commands, _) = body else { return None };
+        let [items, _, streams] = &self.slots.get(&slot)?.by_key;
+        let is_awaited = |key: &[u8]| items.contains_key(key) || streams.contains_key(key);
+        // A script may change any key of its slot.
+        let may_wake = |command: &Command<'_>| {
+            command.is_write()
+                && (command.get_script_command().is_some()
+                    || (command.may_unblock() && command.get_keys().into_iter().any(is_awaited)))
+        };
+        split_steps(commands).position(|step| step.iter().any(may_wake))
     }
 
     /// Removes a request. If it is ready, its successors become ready instead.

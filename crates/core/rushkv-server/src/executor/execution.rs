@@ -4,13 +4,14 @@ use std::ops::ControlFlow::Break;
 
 use rushkv_clock::Doubt;
 use rushkv_commands::{
-    BlockingMode, Command, MAX_REPLY_BYTES, RequestBody, RequestOptions, execute_keyless_command,
-    is_transaction_delimiter,
+    BatchVersions, BlockingMode, Command, MAX_REPLY_BYTES, RequestBody, RequestOptions,
+    execute_keyless_command, is_transaction_delimiter,
 };
 use rushkv_replication::{Route, SizeClass};
 use rushkv_resp::limits::{MAX_KEY_BYTES, check_limit};
 use rushkv_resp::native::{Envelope, Watches};
 use rushkv_resp::{Protocol, ReplyWriter};
+use rushkv_store::count_write_separators;
 use rushkv_store::{Call, KeyScan, Outcome};
 use rushkv_types::driver::Host;
 use rushkv_types::{
@@ -57,6 +58,20 @@ impl<'a> Submission<'a> {
     ) -> Self {
         Self { origin, operation, protocol: Protocol::Resp2, envelope: None, watches: &[], frames, commands }
     }
+}
+
+/// Logs `payload`, behind an empty entry for each further version that its writes have.
+#[inline]
+fn append_write(
+    replicator: &mut rushkv_replication::Replicator,
+    partition: PartitionId,
+    payload: &[u8],
+    batch_versions: BatchVersions,
+) -> rushkv_types::EntryId {
+    if batch_versions == BatchVersions::Consecutive {
+        (0..count_write_separators(payload)).for_each(|_| _ = replicator.append_entry(partition, &[]));
+    }
+    replicator.append_entry(partition, payload)
 }
 
 impl Server {
@@ -393,6 +408,7 @@ impl Server {
         };
         let mut needs_version = request.is_write();
         let full_disk_error = self.describe_full_disk(original);
+        let batch_versions = self.choose_batch_versions(body);
         let commit_dependency = loop {
             if needs_version {
                 match self.admit_write(original) {
@@ -400,12 +416,8 @@ impl Server {
                     Err(wait) => return Some(wait),
                 }
             }
-            let scripts = get_script_access(
-                &self.scripts,
-                (&self.settings.users, &self.clients),
-                header.origin.connection,
-                body,
-            );
+            let callers = (&self.settings.users[..], &self.clients);
+            let scripts = get_script_access(&self.scripts, callers, header.origin.connection, body);
             let request = rushkv_commands::Request {
                 options: RequestOptions {
                     blocking_mode,
@@ -417,6 +429,8 @@ impl Server {
                     buffer: original.buffer,
                     full_disk_error: full_disk_error.as_deref(),
                     has_lost_watch: verdict.has_lost_watch,
+                    batch_versions,
+                    last_batch_step: self.waiting.blocked.find_waking_step(header.slot, body),
                     audience: self.pubsub.get_audience(),
                 },
                 ..request
@@ -429,7 +443,7 @@ impl Server {
                 Outcome::LongRequestRefused => return Some(Wait::LongQueue(partition)),
                 Outcome::DoubtfulTime => return self.hold_doubtful_request(host, header),
                 Outcome::Write(payload) => {
-                    let entry = self.replicator.append_entry(partition, payload);
+                    let entry = append_write(&mut self.replicator, partition, payload, batch_versions);
                     self.now = host.read_clock();
                     self.counters.writes += 1;
                     self.turn.reply_bytes += reply.len();

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use rushkv_commands::is_key_permitted;
+use rushkv_commands::{BatchVersions, RequestBody, is_key_permitted};
 use rushkv_replication::{Arrival, LogProgress, Replicator, RetainedLog};
 use rushkv_resp::{Protocol, ReplyWriter};
 use rushkv_store::WriteReader;
@@ -157,7 +157,7 @@ impl Consumer {
                     }
                 }
                 Some((cursor, LogProgress::Recent(byte_count))) if byte_count <= free_bytes => {
-                    let mut reader = WriteReader::default();
+                    let mut reader = WriteReader::with_separate_writes();
                     for (entry, payload) in replicator.iter_recent_entries(partition, cursor) {
                         reader.push_entry(entry, payload, |key| self.filter.is_selected(key))?;
                     }
@@ -193,7 +193,7 @@ fn read_logs(
             results.push((subscription, None));
             continue;
         }
-        let (mut reader, max_bytes) = (WriteReader::default(), free_bytes / remaining_count);
+        let (mut reader, max_bytes) = (WriteReader::with_separate_writes(), free_bytes / remaining_count);
         let start = log.visit_entries(engine, &mut |entry, payload| match subscription.start {
             FeedStart::Earliest => Ok(false),
             _ => reader.push_bounded(entry, payload, max_bytes, |key| filter.is_selected(key)),
@@ -235,6 +235,19 @@ pub(crate) fn run_changes(server: &mut Server, call: &mut Invocation<'_>) -> Com
 }
 
 impl Server {
+    /// Gives each write of a batch its own version while a consumer can read the log.
+    #[inline]
+    pub(crate) fn choose_batch_versions(&self, body: RequestBody<'_>) -> BatchVersions {
+        match body {
+            RequestBody::Batch([_, _, ..], _)
+                if self.replicator.get_retention_policy().is_some_and(|policy| policy.log.is_some()) =>
+            {
+                BatchVersions::Consecutive
+            }
+            _ => BatchVersions::Shared,
+        }
+    }
+
     fn create_consumer(&self, identity: Identity, prefix: Vec<u8>) -> Consumer {
         let permitted_prefixes = match identity {
             Identity::User(index) => self.settings.users[index].key_prefixes.clone(),

@@ -230,7 +230,8 @@ impl Store {
             if self.mutations.is_empty() {
                 return classify_read(outcome.is_time_doubtful, dependency);
             }
-            let outcome = self.attempt_write(call, reply.len() - reply_length);
+            let separator_count = outcome.version - environment.get_write_version();
+            let outcome = self.attempt_write(call, separator_count, reply.len() - reply_length);
             if !matches!(outcome, Outcome::Write(_)) {
                 reply.truncate(reply_length);
             }
@@ -273,9 +274,9 @@ impl Store {
         ViewLimits::for_event_loop(waiter.map_or(0, |waiter| waiter.attempt_count), &self.settings)
     }
 
-    /// Stages the mutations of the request that has just run, if `call` permits that.
+    /// Stages the mutations of the request that has just run, if `call` permits that. They follow `separator_count` empty entries.
     #[inline]
-    fn attempt_write(&mut self, call: Call, reply_bytes: usize) -> Outcome<'_> {
+    fn attempt_write(&mut self, call: Call, separator_count: u64, reply_bytes: usize) -> Outcome<'_> {
         let has_memory = call.write_reply_limit_bytes.is_none_or(|limit_bytes| reply_bytes < limit_bytes);
         let Some(version) = call.next_version.filter(|_| has_memory) else { return Outcome::WriteRefused };
         let is_large = is_large_write(&self.mutations, self.settings.max_inline_work);
@@ -284,7 +285,7 @@ impl Store {
             self.mutations = MutationBuffer::default();
             return Outcome::LongRequestRefused;
         }
-        Outcome::Write(self.stage_mutations(call, version, is_large))
+        Outcome::Write(self.stage_mutations(call, version + separator_count, is_large))
     }
 
     /// Returns the version that belongs to the last reply of [`Self::execute_request`]: that of its write, that of

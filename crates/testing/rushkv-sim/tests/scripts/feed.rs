@@ -3,7 +3,7 @@
 use rushkv_manager::admin::AdminRequest;
 use rushkv_sim::driver::MILLISECOND;
 use rushkv_types::PartitionId;
-use rushkv_types::retention::{ArchivePolicy, LogGap};
+use rushkv_types::retention::{ArchivePolicy, LogGap, LogRetention};
 use rushkv_types::storage::{DiskSpace, Scan, SpaceLevel, get_replica_data_range, get_replica_range};
 
 use crate::harness::{POWER_LOSS, Script, run_adjusted_script, run_script};
@@ -69,6 +69,24 @@ fn retained_log_is_bounded_and_is_deleted_when_the_feed_is_off() {
             script.wait_until(|script| measure_retained_bytes(script) == 0);
         },
     );
+}
+
+#[test]
+#[should_panic(expected = "no longer retained")]
+fn known_issue_trimmed_entries_without_a_write_are_a_gap() {
+    let script = &mut Script::start_cluster(1, |plan| plan.tuning.checkpoint_interval_ms = 100);
+    let retention = Some(LogRetention { duration_ms: 1_000, ..LogRetention::default() });
+    script.execute_admin_request(&AdminRequest::SetLogRetention { retention });
+    script.execute_command("SET key value");
+    let replicator = script.simulation.cluster.get_replicator(script.get_primary()).unwrap();
+    let cursor = replicator.get_commit_cursor(PartitionId(0));
+    // The next primary logs an empty entry.
+    script.inject_fault(&[script.get_primary()], POWER_LOSS, 500);
+    script.run_for(10_000);
+    let replicator = script.simulation.cluster.get_replicator(script.get_primary()).unwrap();
+    let log = replicator.open_retained_log(PartitionId(0), Some(cursor)).unwrap().unwrap();
+    let engine = script.simulation.world.machines[script.get_primary()].device.get_engine();
+    log.visit_entries(engine, &mut |_, _| Ok(true)).unwrap().unwrap_or_else(|gap| panic!("{gap}"));
 }
 
 fn set_disk_space(script: &mut Script, space: DiskSpace) {

@@ -6,6 +6,7 @@ mod common;
 mod credentials;
 mod doubtful_time;
 mod equivalence;
+mod feed;
 mod flush;
 mod lost_watches;
 mod mock_server;

@@ -35,6 +35,25 @@ fn pipelined_writes_apply_once_and_in_order_through_failovers() {
 }
 
 #[test]
+fn blocked_client_gets_its_item_before_the_next_command_of_a_pipeline() {
+    let cluster =
+        TestCluster::start_without_failover(ClusterSettings { server_count: 3, ..Default::default() });
+    let partition = rushkv_types::get_partition(rushkv_types::compute_slot(b"queue"), 32).to_index();
+    let primary = cluster.wait_until_healthy(TIMEOUT).unwrap().partitions[partition].primary.clone();
+    let (proxy, mut worker) = (Proxy::start(&cluster, &[]), PlainClient::connect(&primary));
+    worker.stream.write_all(b"BLPOP queue 0\r\n").unwrap();
+    let require_blocked_client = || {
+        anyhow::ensure!(PlainClient::connect(&primary).execute_command("INFO").contains("blocked_clients:1"));
+        Ok(())
+    };
+    wait_until(TIMEOUT, require_blocked_client).unwrap();
+    let replies =
+        proxy.connect().execute_pipeline(&["RPUSH queue first", "RPUSH queue second", "LPOP queue"]);
+    assert_eq!(replies, ["1", "1", "second"]);
+    assert!(worker.read_reply().unwrap().contains("first"));
+}
+
+#[test]
 fn pipeline_on_one_slot_keeps_its_order_while_the_primary_fails() {
     let mut cluster = TestCluster::start(5);
     let proxy = Proxy::start(&cluster, &[]);
