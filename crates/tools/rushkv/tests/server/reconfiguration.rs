@@ -86,8 +86,10 @@ fn refused_and_abandoned_writes_are_never_applied() {
     client.assert_replies(&[
         ("INCR key", "-TIMEDOUT"),
         ("INCR key", "-TIMEDOUT"),
-        ("RKV.DBSIZE", "-TRYAGAIN"),
+        ("RKV.DBSIZE", "-TIMEDOUT"),
     ]);
+    // Without a write in its pipeline, a library may repeat it.
+    client.assert_replies(&[("RKV.DBSIZE", "-TRYAGAIN")]);
     client.stream.write_all(b"INCR key\r\nINCR key\r\n").unwrap();
     wait_for_parked_requests(&mut observer, 2);
     drop(client);
