@@ -119,6 +119,7 @@ Each file records one design decision: the problem, the options with their figur
 - [Scripts that declare no key](keyless-scripts.md)
 - [Counts and ranks of large sorted sets](range-counts.md)
 - [Whether a popped item may return](returned-items.md)
+- [Receipts of blocking pops](pop-receipts.md)
 
 ## Operations
 

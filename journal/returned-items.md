@@ -1,5 +1,7 @@
 # Whether a popped item may return
 
+From feature version 2 on, [receipts](pop-receipts.md) replace most of this.
+
 ## Problem
 
 A blocking pop whose reply is never written is undone by a push. That push recreated a key which had been deleted meanwhile. The data cannot show the deletion: a pop of the

@@ -133,20 +133,23 @@ impl Simulation {
 
     fn run_audit_phase(&mut self, plan: &Plan) -> Result<(), Violation> {
         self.wait_for_agreed_time(plan)?;
-        self.wait_for_receipts()?;
+        self.wait_for_receipts(plan)?;
         self.read_all_keys()?;
         self.check_client_history(plan)
     }
 
     /// Requires the items of every pop to be confirmed, returned or dead letters within [`RECEIPT_DEADLINE`].
-    fn wait_for_receipts(&mut self) -> Result<(), Violation> {
+    fn wait_for_receipts(&mut self, plan: &Plan) -> Result<(), Violation> {
         let find_receipt = |simulation: &Self| {
             simulation.oracles.find_open_receipt().filter(|_| !simulation.oracles.ignores_replicas)
         };
         self.wait_until(self.world.now + RECEIPT_DEADLINE, |simulation| find_receipt(simulation).is_none())?;
         find_receipt(self).map_or(Ok(()), |partition| {
             let message = format!("nobody decides the items of an open receipt in partition {partition}");
-            Err(Violation::new(ViolationKind::Availability, None, message))
+            // Its items are lost, unless short timeouts keep the partition from serving.
+            let kind =
+                if plan.checks_only_safety { ViolationKind::Availability } else { ViolationKind::History };
+            Err(Violation::new(kind, None, message))
         })
     }
 

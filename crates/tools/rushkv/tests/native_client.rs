@@ -320,3 +320,21 @@ fn end_of_a_runtime_confirms_a_received_item_and_returns_that_of_a_dropped_pop()
     drop(pending_pop);
     assert_eq!(execute(&["LLEN", "jobs"]), Reply::Integer(1));
 }
+
+#[tokio::test]
+async fn next_read_with_noack_receives_the_entries_of_a_dropped_one() {
+    let cluster = TestCluster::start_in_memory(Default::default());
+    let client = Client::new(ClientConfig::new(cluster.list_addresses()));
+    client.execute_command(&["XGROUP", "CREATE", "jobs", "group", "$", "MKSTREAM"]).await.unwrap();
+    client.execute_command(&["XADD", "jobs", "1-1", "field", "value"]).await.unwrap();
+    let build_read =
+        |timeout| ["XREADGROUP", "GROUP", "group", "a", "BLOCK", timeout, "NOACK", "STREAMS", "jobs", ">"];
+    let read = build_read("0");
+    let mut dropped_read = Box::pin(client.execute_command(&read));
+    assert!(dropped_read.as_mut().poll(&mut Context::from_waker(Waker::noop())).is_pending());
+    let last_id = Reply::Bulk(b"1-1"[..].into());
+    while client.execute_command(&["RKV.XLASTID", "jobs", "group"]).await.unwrap().reply != last_id {}
+    drop(dropped_read);
+    assert_ne!(client.execute_command(&build_read("1")).await.unwrap().reply, Reply::Null);
+    assert_eq!(client.execute_command(&build_read("1")).await.unwrap().reply, Reply::Null);
+}

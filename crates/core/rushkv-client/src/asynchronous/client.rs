@@ -15,6 +15,7 @@ use tokio::sync::{mpsc, oneshot};
 use super::config::ClientConfig;
 use super::delivery::Delivery;
 use super::driver::{Driver, Responder, TurnTask, send_response};
+use super::retained_reads::RetainedReads;
 use crate::{BatchId, CallError, ClientCounters, Request, WriteId};
 
 /// The unfinished calls of one waiting client. A server holds twice as many per connection, and refuses further ones.
@@ -61,6 +62,7 @@ pub struct Client {
     waiting_client: Arc<OnceLock<Client>>,
     /// Sends the abandonable calls. On shared connections, a backlog of other calls would delay their abandonment.
     abandoning_client: Arc<OnceLock<Client>>,
+    pub(super) retained_reads: Arc<RetainedReads>,
     /// Sets [`Request::reply_timeout`] for the calls of this handle.
     pub reply_timeout: Option<Duration>,
 }
@@ -76,6 +78,7 @@ impl Client {
             runtime: Handle::current(),
             waiting_client: Arc::default(),
             abandoning_client: Arc::default(),
+            retained_reads: Arc::default(),
             reply_timeout: None,
         }
     }

@@ -159,12 +159,17 @@ impl Client {
     /// Runs a blocking command in transactions, where it does not block, and waits for its keys between them.
     async fn execute_blocking_command(&self, arguments: &[&[u8]]) -> Result<Response, Error> {
         let batch = Transaction::new().add_command(arguments);
-        let condition = resolve_command(arguments)?.get_blocking_condition().expect("the command can block");
+        let command = resolve_command(arguments)?;
+        let condition = command.get_blocking_condition().expect("the command can block");
+        let read_id = command.build_noack_read_id();
         let request = batch.build_request(true)?;
         let mut attempted_at = tokio::time::Instant::now();
         let deadline = condition.timeout.and_then(|timeout| attempted_at.checked_add(timeout));
         loop {
-            let response = self.execute_abandonable_request(request, std::future::pending()).await?;
+            let response = match &read_id {
+                Some(id) => self.retained_reads.execute_attempt(id, || self.submit_request(request)).await?,
+                None => self.execute_abandonable_request(request, std::future::pending()).await?,
+            };
             let response = batch.decode_response(response, false, true)?;
             if response.reply != Reply::Null
                 || !self.wait_for_condition(request.slot, &condition, attempted_at, deadline).await?

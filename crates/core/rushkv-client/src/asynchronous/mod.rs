@@ -9,6 +9,7 @@ mod discovery;
 mod driver;
 mod feed;
 mod race;
+mod retained_reads;
 mod socket;
 mod waiting;
 

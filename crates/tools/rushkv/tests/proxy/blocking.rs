@@ -473,3 +473,27 @@ fn pop_of_a_connected_client_is_served_between_long_scripts() {
         assert!(script_count <= 3 * item_count, "{item_count} pops waited for {script_count} scripts");
     });
 }
+
+#[test]
+fn only_the_undelivered_item_of_a_killed_proxy_becomes_a_dead_letter() {
+    let cluster = start_cluster();
+    let proxy = Proxy::start(&cluster, &[]);
+    let mut direct = PlainClient::connect(&find_primary(&cluster));
+    direct.assert_replies(&[("RPUSH {q} direct confirmed unread", "3"), ("BLPOP {q} 0", "[{q} direct]")]);
+    let mut consumer = proxy.connect();
+    consumer.assert_replies(&[("BLPOP {q} 0", "[{q} confirmed]")]);
+    // The replies exceed the socket buffers.
+    let echoes = format!("ECHO {}\r\n", "x".repeat(50_000)).repeat(600);
+    consumer.stream.write_all(format!("{echoes}BLPOP {{q}} 0\r\n").as_bytes()).unwrap();
+    let mut wait_for_reply = |command: &str, expected: &str| {
+        let require_reply = || {
+            let reply = direct.execute_command(command);
+            ensure!(reply == expected, "{command} has replied {reply}");
+            Ok(())
+        };
+        wait_until(TIMEOUT, require_reply).unwrap()
+    };
+    wait_for_reply("LLEN {q}", "0");
+    drop(proxy);
+    wait_for_reply("HVALS {q}:rkv-undelivered", "[unread]");
+}

@@ -82,6 +82,20 @@ impl<'a> ReadArguments<'a> {
     }
 }
 
+impl crate::Command<'_> {
+    /// Returns the arguments of an `XREADGROUP` with `NOACK`, without its timeout. The reply of one such read suits any other with them.
+    pub fn build_noack_read_id(&self) -> Option<Vec<u8>> {
+        let read =
+            (self.spec.name == "xreadgroup").then(|| ReadArguments::parse_arguments(self.arguments))?.ok()?;
+        let (member, mut id) = (read.member.filter(|_| read.is_acknowledged)?, Vec::new());
+        rushkv_resp::encode_request(
+            &mut id,
+            &[&member[..], &[&read.count.to_le_bytes()], read.keys, read.ids].concat(),
+        );
+        Some(id)
+    }
+}
+
 /// Returns the keys of a stream read even if an operand of its options is invalid, so that the primary reports that.
 pub(crate) fn find_stream_keys<'a>(arguments: &'a [&'a [u8]]) -> &'a [&'a [u8]] {
     let mut options = &arguments[1..];
