@@ -16,7 +16,7 @@ because each origin had its own protection, or none:
 
 ## The rule
 
-The primary starts a write only with evidence that its client has not gone on, and from the moment at which a logged write may have been reported as uncertain, every primary read observes it.
+The primary starts a write only with evidence that its client has not gone on, and from the moment at which a logged write may have been reported as uncertain, every primary read of its slot waits for it.
 `refuse_abandoned_write` and `check_holds` apply the first half, and `executor/uncertain_writes.rs` the second. No wall clock can admit a write.
 
 | Origin | Evidence | Clock | Round trips |
@@ -59,6 +59,7 @@ The client's own fence stays. It covers dropped futures, for which no deadline h
 - The deadline first allowed 0.1% of drift. The new phase of the swarm failed 8 of 227 seeds, because the fault model permits 10% per clock. A write now has 9/11 of its time, and the
   client requests a report once per timeout for a minute after a write, so that an idle connection needs no retry.
 - Abandoning every forwarded write at its client's close dropped the writes of clients that send and close, which a test rightly requires. So the challenge states the idle time of the slot.
+- That idle time first counted the forwarder's own writes and a planned promotion, so the writes of one half-closed pipeline superseded each other. The forwarder now judges what it has seen itself.
 - Refusing all reads at an unreconciled primary stopped them for a whole lease. It is enough that every member has synced the primary's first entry.
 - The first tests of native writes passed without the fix, because the simulator's auditor has its own timeout, and its write never became uncertain.
 

@@ -351,6 +351,11 @@ impl<Stream: AsyncRead + AsyncWrite + Unpin> Connection<Stream> {
             return;
         }
         let needs_comparison = !std::mem::replace(&mut self.has_compared_clocks, true);
+        if needs_comparison {
+            self.session
+                .write_order
+                .record_input_end(self.socket.tcp_state.measure_input_age(), read_clock());
+        }
         // Boxing the rare path keeps the future of an idle connection small.
         if self.is_wait_unlimited && self.has_reply_timeout_elapsed(read_clock())
             || detect_recent_pause()
@@ -460,6 +465,7 @@ impl<Stream: AsyncRead + AsyncWrite + Unpin> Connection<Stream> {
         let (session, input, mut offset) = (&mut self.session, self.socket.input.get_bytes(), 0);
         let output = &mut self.socket.output;
         self.parser.set_max_request_bytes(get_max_request_bytes(session.is_authenticated()));
+        session.write_order.now = now;
         let allowance = self.admission.begin_pass(session, input.len(), now);
         let (mut request_count, mut shed_count, was_empty) = (0, 0, session.requests.is_empty());
         let stop = loop {

@@ -30,6 +30,7 @@ mod scripts;
 mod session;
 mod socket;
 mod stop_signal;
+mod superseded_writes;
 mod switchover;
 mod tcp_state;
 mod transactions;

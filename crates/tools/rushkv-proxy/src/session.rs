@@ -64,6 +64,7 @@ pub struct Session {
     /// Whether the end of the input has interrupted a blocking command. The writes behind it were meant to follow its
     /// result, and nobody may receive what they remove. Also set if the input has ended during a pause of the proxy.
     refuses_writes: bool,
+    pub(super) write_order: super::superseded_writes::WriteOrder,
 }
 
 impl Drop for Session {
@@ -89,6 +90,7 @@ impl Session {
             allows_non_atomic,
             reply: Vec::new(),
             refuses_writes: false,
+            write_order: Default::default(),
         }
     }
 
@@ -141,6 +143,16 @@ impl Session {
             Ok(command)
                 if self.refuses_writes
                     && (command.is_write() || matches!(command.spec.name, "flushall" | "flushdb")) =>
+            {
+                Err(INPUT_ENDED_ERROR.into())
+            }
+            Ok(command)
+                if command.is_write()
+                    && self.is_authenticated()
+                    && !command
+                        .get_keys()
+                        .iter()
+                        .all(|key| self.write_order.admit_write(self.state.id, key)) =>
             {
                 Err(INPUT_ENDED_ERROR.into())
             }

@@ -29,6 +29,19 @@ impl TcpState {
         }
     }
 
+    /// Returns the time since the latest bytes arrived, or zero if that is unknown.
+    pub fn measure_input_age(self) -> std::time::Duration {
+        // SAFETY: Zero is valid for every field, and the call writes at most `size` bytes.
+        let info = unsafe {
+            let (mut info, mut size) =
+                (std::mem::zeroed::<libc::tcp_info>(), size_of::<libc::tcp_info>() as _);
+            let (fd, pointer) = (self.0.unwrap_or(-1), (&raw mut info).cast());
+            libc::getsockopt(fd, libc::IPPROTO_TCP, libc::TCP_INFO, pointer, &mut size);
+            info
+        };
+        std::time::Duration::from_millis(info.tcpi_last_data_recv.into())
+    }
+
     pub fn count_unread_bytes(self) -> io::Result<usize> {
         self.query_byte_count(libc::FIONREAD)
     }

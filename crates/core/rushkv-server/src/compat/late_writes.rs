@@ -63,6 +63,9 @@ pub(crate) struct ArrivalClock {
     /// From the start of the latest freeze to the last turn that has counted it.
     latest_freeze: Range<Instant>,
     has_input_in_turn: bool,
+    /// The first readings of the previous turn and of the current one. A poll has preceded each.
+    previous_turn_at: Instant,
+    turn_started_at: Option<Instant>,
 }
 
 impl Default for ArrivalClock {
@@ -75,6 +78,8 @@ impl Default for ArrivalClock {
             freeze: None,
             latest_freeze: Range::default(),
             has_input_in_turn: false,
+            previous_turn_at: Instant::ZERO,
+            turn_started_at: None,
         }
     }
 }
@@ -118,6 +123,7 @@ impl ArrivalClock {
     #[inline]
     fn record_reading(&mut self, now: Instant) {
         let now = self.adjust_time(now);
+        self.turn_started_at.get_or_insert(now);
         let started_at = std::mem::replace(&mut self.due_at, now);
         if now - started_at >= MIN_FREEZE_DURATION
             && self.freeze.is_none_or(|freeze| now - started_at > freeze.ended_at - freeze.started_at)
@@ -149,6 +155,7 @@ impl ArrivalClock {
     pub(crate) fn finish_turn(&mut self, now: Instant, deadline: Instant) -> Instant {
         self.record_reading(now);
         let adjusted_now = self.adjust_time(now);
+        self.previous_turn_at = self.turn_started_at.take().unwrap_or(adjusted_now);
         let has_input = std::mem::take(&mut self.has_input_in_turn);
         self.freeze.take_if(|freeze| {
             self.latest_freeze = freeze.started_at..adjusted_now;
@@ -221,7 +228,9 @@ impl Server {
         let backlog_start =
             host.get_accept_backlog_start().filter(|_| self.clients.get_connection(id).is_none());
         let age = self.arrival_clock.estimate_age(backlog_start.unwrap_or(self.now), self.now);
-        self.superseded_writes.record_input_end(id, backlog_start, age, self.now);
+        // A freeze may have begun at any time of the sleep before this turn.
+        let max_age = age.max(self.arrival_clock.adjust_time(self.now) - self.arrival_clock.previous_turn_at);
+        self.superseded_writes.record_input_end(id, backlog_start, (age, max_age), self.now);
     }
 
     /// Returns whether the request of `origin` must get no error that clients retry by themselves.

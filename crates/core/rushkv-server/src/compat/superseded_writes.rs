@@ -29,8 +29,9 @@ struct InputEnd {
     reported_at: Instant,
     /// Precedes `reported_at` if the connection has waited in an accept backlog.
     earliest_at: Instant,
-    /// The estimated time from its arrival to `reported_at`.
+    /// The estimated time from its arrival to `reported_at`, and its upper bound.
     age: Duration,
+    max_age: Duration,
 }
 
 /// The latest arrivals of executed writes.
@@ -87,13 +88,13 @@ impl SupersededWrites {
         &mut self,
         id: ConnectionId,
         backlog_start: Option<Instant>,
-        age: Duration,
+        (age, max_age): (Duration, Duration),
         now: Instant,
     ) {
         let reported_at = now.max(self.latest_end_at + ORDER_STEP);
         self.latest_end_at = reported_at;
         let earliest_at = backlog_start.unwrap_or(reported_at);
-        self.input_ends.insert(id, InputEnd { reported_at, earliest_at, age });
+        self.input_ends.insert(id, InputEnd { reported_at, earliest_at, age, max_age });
     }
 
     #[inline]
@@ -226,7 +227,7 @@ impl SupersededWrites {
         now: Instant,
     ) -> bool {
         let idle_duration = compute_min_peer_duration(idle_duration);
-        self.input_ends.get(&id).is_some_and(|end| now - end.reported_at + end.age >= idle_duration)
+        self.input_ends.get(&id).is_some_and(|end| now - end.reported_at + end.max_age >= idle_duration)
     }
 
     /// Returns whether the write `request` could undo one that has arrived after the end of its input.

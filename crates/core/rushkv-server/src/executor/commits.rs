@@ -18,6 +18,7 @@ use rushkv_types::{Duration, EntryId, FeatureVersion, Instant, PartitionId, Slot
 use crate::admin::slow_log::RequestSummary;
 use crate::executor::request::{Operation, Origin, Request, RequestHeader};
 use crate::executor::uncertain_writes::{UncertainWrites, compute_uncertain_time};
+use crate::forwarding::holds::{HoldScope, get_scope};
 use crate::frontend::reply_queue::ReplyBytes;
 use crate::pubsub::releases::PendingPublications;
 use crate::{HashMap, Server, ServerSettings, create_hash_map};
@@ -65,6 +66,7 @@ struct UncommittedReply {
     executed_at: Instant,
     /// The adjusted time from which another process may report the write as uncertain.
     uncertain_at: Instant,
+    scope: HoldScope,
     summary: RequestSummary,
     bytes: ReplyBytes,
     publications: Option<Box<PendingPublications>>,
@@ -176,6 +178,7 @@ impl Server {
             received_at: header.received_at,
             executed_at: self.now,
             uncertain_at: compute_uncertain_time(header),
+            scope: get_scope(header),
             summary: self.summarize_request(request),
             bytes: ReplyBytes::from_slice(reply),
             publications: None,
@@ -188,7 +191,7 @@ impl Server {
         }
         let now = self.arrival_clock.adjust_time(self.now);
         let uncertain_writes = &mut self.uncommitted.uncertain_writes;
-        uncertain_writes.record_write(header.partition, dependency.get_version(), reply.uncertain_at, now);
+        uncertain_writes.record_write(reply.scope, dependency.get_version(), reply.uncertain_at, now);
         self.waiting.add_uncommitted_reply(reply.origin, header.partition);
         self.uncommitted.reply_count += 1;
         let queue = self.uncommitted.queues.entry(header.partition).or_default();
@@ -305,22 +308,27 @@ impl Server {
                 .is_some_and(|connection| connection.stalled_reply_bytes >= self.clients.limits.output_bytes)
     }
 
+    /// Brings [`UncertainWrites`] up to date.
+    #[cold]
+    pub(crate) fn search_uncertain_writes(&mut self) {
+        self.reset_uncertain_writes();
+        let now = self.arrival_clock.adjust_time(self.now);
+        let UncommittedReplies { queues, uncertain_writes, .. } = &mut self.uncommitted;
+        for reply in queues.values().flatten() {
+            uncertain_writes.record_write(
+                reply.scope,
+                reply.dependency.get_version(),
+                reply.uncertain_at,
+                now,
+            );
+        }
+    }
+
     /// Gives up on the replies that have waited at the time `now` for `write_timeout`, or are overdue.
     pub(crate) fn expire_uncommitted_replies(&mut self, host: &mut dyn Host, now: Instant) {
         let (mut expired_replies, is_draining) = (Vec::new(), self.is_draining());
-        self.reset_uncertain_writes();
-        let adjusted_now = self.arrival_clock.adjust_time(self.now);
-        let UncommittedReplies { queues, orphans, uncertain_writes, .. } = &mut self.uncommitted;
-        for (&partition, queue) in queues.iter() {
-            for UncommittedReply { dependency, uncertain_at, .. } in queue {
-                uncertain_writes.record_write(
-                    partition,
-                    dependency.get_version(),
-                    *uncertain_at,
-                    adjusted_now,
-                );
-            }
-        }
+        self.search_uncertain_writes();
+        let UncommittedReplies { queues, orphans, .. } = &mut self.uncommitted;
         for (&partition, queue) in queues.iter_mut().chain(orphans.iter_mut()) {
             let ServerSettings { reply_timeout, write_timeout, .. } = self.settings;
             let is_expired = |reply: &UncommittedReply| {
@@ -418,7 +426,8 @@ impl Server {
             _ => {
                 self.counters.uncertain_writes += u64::from(!reply.is_exactly_once);
                 let version = reply.dependency.get_version();
-                self.uncommitted.uncertain_writes.record_write(partition, version, Instant::ZERO, self.now);
+                let now = self.arrival_clock.adjust_time(self.now);
+                self.uncommitted.uncertain_writes.record_write(reply.scope, version, Instant::ZERO, now);
                 let message = format!(
                     "UNCERTAIN partition {partition} did not confirm the write; it may or may not be applied"
                 );

@@ -312,8 +312,8 @@ impl Server {
         if is_large && self.must_queue_large_write(*partition) {
             return Some(Wait::LongQueue(*partition));
         }
-        let wait =
-            self.execute_operation(host, request, sees_pending || self.follows_uncertain_write(*partition));
+        let sees_pending = sees_pending || self.follows_uncertain_write(header);
+        let wait = self.execute_operation(host, request, sees_pending);
         if is_write
             && wait.is_none()
             && !matches!(request.commands, [command] if command.changes_only_receipt())

@@ -135,7 +135,7 @@ impl Server {
         if let Some(wait) = self.check_holds(host, original) {
             return Break(Some(wait));
         }
-        let sees_pending = predecessors.is_any_uncommitted || self.follows_uncertain_write(partition);
+        let sees_pending = predecessors.is_any_uncommitted || self.follows_uncertain_write(header);
         let call = Call { ticket: header.ticket, sees_pending, ..self.create_call(partition) };
         let request = rushkv_commands::Request::new(original.get_body(&[]), None, header.protocol);
         let batch = self.held_reads.open_batch(group, self.replicator.get_wall_clock().get_latest_offset());

@@ -335,6 +335,7 @@ impl Server {
             self.store.get_key_count(partition) != Some(0)
                 || self.store.get_mode(partition) != rushkv_store::Mode::Active
                 || !self.replicator.has_lease(partition, scan.arrival.time)
+                || self.has_uncertain_write(partition, scan.arrival.time)
         })
     }
 

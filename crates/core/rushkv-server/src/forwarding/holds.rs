@@ -61,7 +61,8 @@ impl Hold {
 /// One slot of a partition, or all of them.
 pub(crate) type HoldScope = (PartitionId, Option<Slot>);
 
-fn get_scope(header: &RequestHeader) -> HoldScope {
+#[inline]
+pub(crate) fn get_scope(header: &RequestHeader) -> HoldScope {
     let has_slot =
         matches!(header.operation, Operation::Command | Operation::Transaction(_) | Operation::Batch(_));
     (header.partition, has_slot.then_some(header.slot))
@@ -88,6 +89,7 @@ pub(crate) fn is_forwarded_flush(header: &RequestHeader) -> bool {
 
 impl Server {
     /// Returns the reason to wait if `request` follows a forwarded write that has not executed, or is an unconfirmed one.
+    /// A count or a scan cannot observe uncommitted writes, so it also waits for the uncertain ones.
     #[inline]
     pub(crate) fn check_holds(&mut self, host: &mut dyn Host, request: &Request<'_>) -> Option<Wait> {
         let header = &request.header;
@@ -96,7 +98,9 @@ impl Server {
             || is_forwarded_flush(header) && self.replicator.get_feature_version() >= FeatureVersion::V2;
         let is_unconfirmed = is_forwarded_write && !self.confirm_forwarded_write(host, header);
         let is_held = !self.forwarding.holds.by_scope.is_empty() && self.follows_hold(host, header);
-        (is_unconfirmed || is_held).then(|| self.forwarding.begin_wait(header.partition))
+        let is_enumeration = matches!(header.operation, Operation::CountKeys | Operation::ScanKeys(_));
+        (is_unconfirmed || is_held || is_enumeration && self.must_await_uncertain_write(header))
+            .then(|| self.forwarding.begin_wait(header.partition))
     }
 
     /// Starts the hold of the write of `header`, repeats its challenge, and returns whether that has been answered.

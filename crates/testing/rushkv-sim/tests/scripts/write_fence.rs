@@ -82,6 +82,50 @@ fn forwarded_writes_of_a_half_closed_connection_do_not_supersede_each_other() {
 }
 
 #[test]
+fn flush_of_a_client_that_closed_during_a_short_freeze_deletes_no_later_write() {
+    for freeze_ms in [50, 190, 400] {
+        let mut script = start_flush_cluster(1);
+        script.run_for(3_000);
+        let link @ [server, _] = [find_non_member(&script), script.get_primary()];
+        let [closed, open] = link.map(|server| script.open_session(server));
+        script.inject_fault(&[server], FaultKind::Freeze, freeze_ms);
+        script.send_lines(closed, "FLUSHALL");
+        script.simulation.world.close_client_end(closed);
+        script.run_for(2);
+        assert_eq!(script.execute_in_session(open, "SET {a} new"), "OK");
+        script.run_for(3_000);
+        assert_eq!(script.execute_in_session(open, "GET {a}"), "new", "{freeze_ms} ms");
+    }
+}
+
+#[test]
+fn count_and_scan_wait_for_an_uncertain_write_but_a_read_of_another_slot_does_not() {
+    for (command, expected) in [("RKV.DBSIZE", "2"), ("KEYS {large}", r#"["{large}"]"#)] {
+        let mut script = Script::start_cluster(1, |plan| plan.tuning.page_elements = 2);
+        let [primary, first, second] = script.get_members();
+        let [writer, reader] = [(); 2].map(|()| script.open_session(primary));
+        assert_eq!(
+            ["FLUSHALL", "SET {a} old"].map(|line| script.execute_in_session(writer, line)),
+            ["OK"; 2]
+        );
+        let fields: String = (0..100).map(|index| format!(" {index} value")).collect();
+        script.send_lines(writer, &format!("HSET {{large}}{fields}"));
+        let count_writes = |script: &Script| {
+            script.simulation.cluster.get_server(primary).unwrap().get_statistics().counters.writes
+        };
+        let write_count = count_writes(&script);
+        script.wait_until(|script| count_writes(script) > write_count);
+        script.inject_fault(&[first, second], FaultKind::Freeze, 3_000);
+        assert_eq!(script.read_session_text(writer), "UNCERTAIN");
+        assert_eq!(script.execute_in_session(reader, "GET {a}"), "old");
+        assert_eq!(script.execute_in_session(reader, "EXISTS {b}"), "0");
+        let commit_version = script.get_replica(primary).commit_version;
+        assert!(commit_version < script.get_replica(primary).last_entry.version, "the reads have waited");
+        assert_eq!(script.execute_in_session(reader, command), expected);
+    }
+}
+
+#[test]
 fn unreconciled_primary_does_not_show_an_uncertain_write_as_absent() {
     run_script(|script| {
         let [primary, backup, crashed] = script.get_members();

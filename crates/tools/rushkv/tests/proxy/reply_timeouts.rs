@@ -124,6 +124,24 @@ fn writes_that_are_abandoned_during_a_pause_of_the_proxy_do_not_start() {
 }
 
 #[test]
+fn write_that_is_abandoned_during_a_short_pause_of_the_proxy_does_not_follow_a_later_one() {
+    let settings = ClusterSettings { server_count: 3, partition_count: 1, ..ClusterSettings::default() };
+    let cluster = TestCluster::start_without_failover(settings);
+    let proxy = Proxy::start(&cluster, &["--threads", "1"]);
+    let [mut abandoned, mut later] = [(); 2].map(|()| proxy.connect());
+    [&mut abandoned, &mut later].into_iter().for_each(|client| client.assert_replies(&[("SET key 0", "OK")]));
+    proxy.run_while_frozen(|| {
+        abandoned.stream.write_all(b"SET key old\r\n").unwrap();
+        abandoned.stream.shutdown(std::net::Shutdown::Write).unwrap();
+        later.stream.write_all(b"SET key new\r\n").unwrap();
+        std::thread::sleep(std::time::Duration::from_millis(100));
+    });
+    abandoned.read_reply().unwrap();
+    assert_eq!(later.read_reply().unwrap(), "OK");
+    later.assert_replies(&[("GET key", "new")]);
+}
+
+#[test]
 fn abandoned_write_does_not_start_after_a_pause_that_only_the_clock_of_a_server_shows() {
     // The pongs of the server show the time 1 ms.
     let build_replies: [(BuildReply, _); 2] = [

@@ -1,0 +1,80 @@
+//! The write of a client that has ended its input does not follow a write of its hash key that this proxy has started since.
+//!
+//! A thread can start the later write before another one has seen that end, so all threads record all writes. The table has a fixed
+//! size, and a write can replace the record of another hash key.
+
+use std::hash::BuildHasher;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use foldhash::fast::FixedState;
+use rushkv_types::{Duration, Instant, get_hash_key};
+
+const ENTRY_COUNT: usize = 1 << 16;
+/// An entry has 20 bits of the hash, 16 bits of the connection id, and this many bits of the time, which wrap after five hours.
+const TIME_BITS: u32 = 28;
+const TIME_MASK: u64 = (1 << TIME_BITS) - 1;
+const TAG_SHIFT: u32 = TIME_BITS + 16;
+/// The kernel's age of the last bytes can exceed the true one by a tick of its timer.
+const MAX_TICK_DURATION: Duration = Duration::from_millis(10);
+
+static ENTRIES: [AtomicU64; ENTRY_COUNT] = [const { AtomicU64::new(0) }; ENTRY_COUNT];
+
+/// The writes of one connection.
+#[derive(Default)]
+pub struct WriteOrder {
+    /// The start of the current pass over the input.
+    pub now: Instant,
+    /// The arrival of the last bytes, once the input has ended.
+    ended_at: Option<Instant>,
+}
+
+/// Converts `time` to units of 66 µs.
+fn convert_time(time: Instant) -> u64 {
+    time.0 >> 16
+}
+
+impl WriteOrder {
+    /// Records that the input has ended at `now`, behind bytes of `input_age`.
+    pub fn record_input_end(&mut self, input_age: Duration, now: Instant) {
+        let input_age = input_age.saturating_sub(MAX_TICK_DURATION);
+        self.ended_at.get_or_insert(Instant::ZERO + (now - (Instant::ZERO + input_age)));
+    }
+
+    /// Returns whether the connection `id` may write `key`, and records that unless its input has ended.
+    #[inline]
+    pub fn admit_write(&self, id: u64, key: &[u8]) -> bool {
+        let hash = FixedState::default().hash_one(get_hash_key(key));
+        let (entry, tag, id) = (&ENTRIES[hash as usize % ENTRY_COUNT], hash >> TAG_SHIFT, id as u16);
+        let Some(ended_at) = self.ended_at else {
+            let value = tag << TAG_SHIFT | u64::from(id) << TIME_BITS | convert_time(self.now) & TIME_MASK;
+            entry.store(value, Ordering::Relaxed);
+            return true;
+        };
+        let value = entry.load(Ordering::Relaxed);
+        let elapsed = value.wrapping_sub(convert_time(ended_at)) & TIME_MASK;
+        // Another thread may have a slightly later clock reading.
+        let max_elapsed = convert_time(self.now + Duration::from_secs(1)) - convert_time(ended_at);
+        value >> TAG_SHIFT != tag
+            || (value >> TIME_BITS) as u16 == id
+            || !(1..=max_elapsed).contains(&elapsed)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_later_write_of_another_connection_to_the_hash_key_supersedes() {
+        let create_order =
+            |now_ms| WriteOrder { now: Instant::ZERO + Duration::from_millis(now_ms), ended_at: None };
+        for (id, now_ms, key) in [(1, 900, "earlier"), (1, 1_100, "{later}:a"), (2, 1_100, "own")] {
+            assert!(create_order(now_ms).admit_write(id, key.as_bytes()));
+        }
+        let mut order = create_order(1_400);
+        order.record_input_end(Duration::from_millis(400), order.now);
+        let results =
+            ["earlier", "{later}:b", "own", "other"].map(|key| order.admit_write(2, key.as_bytes()));
+        assert_eq!(results, [true, false, true, true]);
+    }
+}
