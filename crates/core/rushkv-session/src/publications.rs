@@ -8,7 +8,7 @@ use rushkv_resp::encode_request;
 use rushkv_resp::limits::{MAX_REQUEST_BYTES, check_limit};
 use rushkv_types::{Slot, compute_slot};
 
-use crate::{CommandResult, Session, visit_commands};
+use crate::{CommandResult, Session, Transaction, visit_commands};
 
 /// How the messages of a request reach the primaries of their channels.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -36,16 +36,15 @@ fn iter_binding_keys<'a>(
     keys.chain(first_channel.map(|command| command.arguments[1]))
 }
 
-/// Returns the transaction in `frames` with each `PUBLISH` in the slot of the nearest earlier key, or else of the first.
+/// Returns the transaction in `frames` with each `PUBLISH` in the slot of the first key. One slot keeps the messages in order.
 pub(crate) fn bind_publications(frames: &[u8], watched_key: Option<&[u8]>) -> CommandResult<Vec<u8>> {
     visit_commands(frames, |commands| {
-        let mut key = iter_binding_keys(commands, watched_key).next().unwrap_or_default();
+        let key = iter_binding_keys(commands, watched_key).next().unwrap_or_default();
         let mut bound_frames = Vec::with_capacity(frames.len());
         for command @ Command { arguments, .. } in commands {
             if is_publish(command) {
                 encode_request(&mut bound_frames, &[b"RKV.PUBLISH", key, arguments[1], arguments[2]]);
             } else {
-                key = command.get_keys().first().copied().unwrap_or(key);
                 encode_request(&mut bound_frames, arguments);
             }
             check_limit("transaction", bound_frames.len(), MAX_REQUEST_BYTES)?;
@@ -72,6 +71,16 @@ fn find_route(
             None => PublicationRoute::Unknown,
         }
     })
+}
+
+impl<WatchState: Default> Transaction<WatchState> {
+    /// Returns whether the transaction has a `PUBLISH` and keys in several slots, so that its messages must wait for all of those.
+    pub fn publishes_across_slots(&self) -> bool {
+        let spans_slots = |commands: &[Command<'_>]| {
+            find_route(commands, None, |_| false) == Some(PublicationRoute::Unknown)
+        };
+        self.may_publish && visit_commands(self.get_frames(), spans_slots).unwrap_or(false)
+    }
 }
 
 impl<WatchState: Default> Session<WatchState> {

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use rushkv_client::{CallError, Client, Request};
+use rushkv_client::{CallError, Cause, Client, Request};
 use rushkv_commands::{Command, CommandError, MAX_REPLY_BYTES, SessionAnnotation, execute_queued_command};
 use rushkv_resp::limits::{MAX_REQUEST_BYTES, check_limit};
 use rushkv_resp::native::Watches;
@@ -18,6 +18,9 @@ use super::{CommandResult, UNEXPECTED_REPLY, convert_call_error};
 const PLAN_BYTES: usize = 16;
 /// The same for a watched key.
 const WATCH_BYTES: usize = 40;
+
+/// The most parts of an exclusive transaction that run at once.
+const MAX_CONCURRENT_PART_COUNT: usize = 256;
 
 /// The commands of one slot.
 #[derive(Default)]
@@ -57,6 +60,8 @@ pub struct SplitRequest {
     groups: BTreeMap<Slot, Group>,
     plans: Vec<Plan>,
     has_time: bool,
+    /// The slot of the group that has the `PUBLISH` commands of a transaction.
+    publishing_slot: Option<Slot>,
     /// Whether the only group starts with a [`SessionAnnotation`], which its `command_count` omits.
     is_annotated: bool,
     size: usize,
@@ -142,6 +147,9 @@ impl SplitRequest {
         {
             self.set_script_digest(slot, None);
         }
+        if let (Plan::Whole((slot, _)), "rkv.publish") = (&plan, command.spec.name) {
+            self.publishing_slot = Some(*slot);
+        }
         self.plans.push(plan);
         Ok(())
     }
@@ -209,13 +217,44 @@ impl SplitRequest {
         (self.groups.iter().map(create_part).collect(), self.into_merge_plan(is_transaction, protocol))
     }
 
-    /// Runs a transaction that has watches or no keys, and returns its reply.
+    /// Runs a transaction that cannot be part of a batch, and returns its reply. The part that publishes runs last, and only
+    /// if all others have committed.
     pub async fn execute_exclusive(mut self, client: &Client, protocol: Protocol) -> Vec<u8> {
         self.append_time();
-        let Some((&slot, group)) = self.groups.first_key_value() else {
+        let Some(last_slot) = self.publishing_slot.or(self.groups.keys().next().copied()) else {
             return self.into_merge_plan(true, protocol).merge_results(PartResults::default());
         };
-        let call = client.submit_request(Request {
+        let (mut results, other_slots) =
+            (PartResults::default(), self.groups.keys().filter(|&&slot| slot != last_slot));
+        for slots in other_slots.collect::<Vec<_>>().chunks(MAX_CONCURRENT_PART_COUNT) {
+            let calls: Vec<_> = slots
+                .iter()
+                .map(|&&slot| client.submit_request(self.build_request(slot, client, protocol)))
+                .collect();
+            for call in calls {
+                results.push_result(call.await.map(|response| response.bytes));
+            }
+        }
+        let has_failed =
+            results.results.iter().any(|result| !result.as_ref().is_ok_and(|reply| reply.starts_with(b"*")));
+        let result = match has_failed {
+            true => Err(CallError::NotApplied(Cause::TimedOut(
+                "another slot of the transaction has failed".to_owned(),
+            ))),
+            false => client.submit_request(self.build_request(last_slot, client, protocol)).await,
+        };
+        match result {
+            Ok(response) if matches!(&response.bytes[..], b"*-1\r\n" | b"_\r\n") => return response.bytes,
+            result => results.push_result(result.map(|response| response.bytes)),
+        }
+        results.results[self.groups.range(..last_slot).count()..].rotate_right(1);
+        self.into_merge_plan(true, protocol).merge_results(results)
+    }
+
+    /// Returns the call that runs the group of `slot` as a transaction.
+    fn build_request(&self, slot: Slot, client: &Client, protocol: Protocol) -> Request<'_> {
+        let group = &self.groups[&slot];
+        Request {
             pop_source: None,
             reply_timeout: client.get_default_reply_timeout(),
             slot,
@@ -227,13 +266,7 @@ impl SplitRequest {
             batch: None,
             flow: None,
             commands: &group.commands,
-        });
-        let (plan, mut results) = (self.into_merge_plan(true, protocol), PartResults::default());
-        match call.await {
-            Ok(response) if matches!(&response.bytes[..], b"*-1\r\n" | b"_\r\n") => return response.bytes,
-            result => results.push_result(result.map(|response| response.bytes)),
         }
-        plan.merge_results(results)
     }
 
     fn into_merge_plan(mut self, is_transaction: bool, protocol: Protocol) -> MergePlan {

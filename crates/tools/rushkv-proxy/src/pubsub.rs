@@ -21,7 +21,7 @@ use tokio::task::{AbortHandle, spawn_local, yield_now};
 use tokio::time::{Instant, sleep_until};
 
 use super::socket::{CHUNK_BYTES, Output};
-use super::switchover::wait_for_switchover;
+use super::switchover::{detect_earlier_switchover, wait_for_switchover};
 
 /// The time after its last connection for which a hub keeps its links.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -56,7 +56,7 @@ struct Signal {
 
 struct SharedHub {
     hub: RefCell<Hub>,
-    config: ClientConfig,
+    config: RefCell<ClientConfig>,
     /// By connection id.
     signals: RefCell<HashMap<u64, Rc<Signal>>>,
     /// The servers of the open links.
@@ -89,18 +89,24 @@ impl Hubs {
     fn start_hub(&self, config: ClientConfig, user_name: String, idle_timeout: Duration) -> Rc<SharedHub> {
         let shared = Rc::new(SharedHub {
             hub: RefCell::new(Hub::new(config.settings.list_known_addresses(), MAX_HUB_BYTES)),
-            config,
+            config: RefCell::new(config),
             signals: RefCell::default(),
             link_addresses: RefCell::default(),
             turn_request: Notify::new(),
         });
         let mut hubs = self.0.borrow_mut();
         hubs.retain(|_, hub| hub.strong_count() > 0);
-        hubs.insert(create_hub_key(&shared.config), Rc::downgrade(&shared));
-        let follower = spawn_local(self.clone().follow_switchover(Rc::downgrade(&shared), user_name.clone()));
-        let turns = run_hub(shared.clone(), user_name, idle_timeout);
+        hubs.insert(create_hub_key(&shared.config.borrow()), Rc::downgrade(&shared));
+        let (all_hubs, hub) = (self.clone(), shared.clone());
         spawn_local(async move {
-            turns.await;
+            // A standby would confirm subscriptions and answer queries, but release no message.
+            let config = hub.config.borrow().clone();
+            if let Some(active_config) = detect_earlier_switchover(&config).await {
+                hub.hub.borrow_mut().set_seed_addresses(&active_config.settings.list_known_addresses());
+                hub.config.replace(active_config);
+            }
+            let follower = spawn_local(all_hubs.follow_switchover(Rc::downgrade(&hub), user_name.clone()));
+            run_hub(hub, user_name, idle_timeout).await;
             follower.abort();
         });
         shared
@@ -109,7 +115,7 @@ impl Hubs {
     /// Replaces `hub` after a switchover, and closes its connections, whose clients then subscribe again.
     /// Its revisions and epochs mean nothing in the other cluster.
     async fn follow_switchover(self, hub: Weak<SharedHub>, user_name: String) {
-        let Some(config) = hub.upgrade().map(|shared| shared.config.clone()) else { return };
+        let Some(config) = hub.upgrade().map(|shared| shared.config.borrow().clone()) else { return };
         let find_address = || hub.upgrade()?.link_addresses.borrow().values().next().cloned();
         let config = wait_for_switchover(config, find_address).await;
         let Some(shared) = hub.upgrade() else { return };
@@ -322,7 +328,7 @@ async fn run_link(
     address: &str,
     mut request_receiver: mpsc::UnboundedReceiver<Vec<u8>>,
 ) -> io::Result<()> {
-    let Some(config) = shared.upgrade().map(|shared| shared.config.clone()) else { return Ok(()) };
+    let Some(config) = shared.upgrade().map(|shared| shared.config.borrow().clone()) else { return Ok(()) };
     let (mut reader, mut writer) = tokio::io::split(Connection::open(address, &config).await?.into_stream());
     if let Some(shared) = shared.upgrade() {
         shared.link_addresses.borrow_mut().insert(connection, address.to_owned());

@@ -2,13 +2,15 @@
 
 use std::time::Duration;
 
-use rushkv_client::{ClientConfig, ClusterPin, ConnectionPool};
+use rushkv_client::{ClientConfig, ClusterPin, Connection, ConnectionPool};
 use rushkv_types::standby::{Location, Referral};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 /// The interval while the hub has no link.
 const RETRY_INTERVAL: Duration = Duration::from_millis(50);
+/// The longest delay of the first command of a hub, for example while the first partition has no primary.
+const FIRST_PROBE_TIMEOUT: Duration = Duration::from_millis(500);
 /// Every user may send it. The first partition stands for its cluster.
 const PROBE_COMMAND: [&str; 3] = ["RKV.PARTITION", "0", "VERSION"];
 
@@ -23,26 +25,44 @@ pub async fn wait_for_switchover(
             sleep(RETRY_INTERVAL).await;
             continue;
         };
-        let Some(Location { cluster, addresses }) = fetch_referral(&pool, &address).await else {
-            sleep(PROBE_INTERVAL).await;
-            continue;
-        };
-        let mut other_config = config.clone();
-        (other_config.settings.cluster, other_config.settings.addresses) =
-            (ClusterPin::new(Some(cluster)), addresses);
-        // During a switchover, each side refers to the other.
-        let other_pool = ConnectionPool::new(other_config.clone());
-        for address in other_config.settings.addresses.clone() {
-            if other_pool
-                .execute_on_primary(&address, &PROBE_COMMAND)
-                .await
-                .is_ok_and(|reply| reply.as_error().is_none())
-            {
-                return other_config;
-            }
+        if let Some(other_config) = follow_referral(&config, &pool, &address).await {
+            return other_config;
         }
         sleep(PROBE_INTERVAL).await;
     }
+}
+
+/// Returns `config` for only the active cluster, if its own one is already the standby.
+pub async fn detect_earlier_switchover(config: &ClientConfig) -> Option<ClientConfig> {
+    let probe = async {
+        let connection = Connection::open_any(config).await.ok()?;
+        follow_referral(config, &ConnectionPool::new(config.clone()), connection.get_address()).await
+    };
+    timeout(FIRST_PROBE_TIMEOUT, probe).await.ok()?
+}
+
+/// Returns `config` for only the cluster to which that of the server at `address` refers, if that one is active.
+async fn follow_referral(
+    config: &ClientConfig,
+    pool: &ConnectionPool,
+    address: &str,
+) -> Option<ClientConfig> {
+    let Location { cluster, addresses } = fetch_referral(pool, address).await?;
+    let mut other_config = config.clone();
+    (other_config.settings.cluster, other_config.settings.addresses) =
+        (ClusterPin::new(Some(cluster)), addresses);
+    // During a switchover, each side refers to the other.
+    let other_pool = ConnectionPool::new(other_config.clone());
+    for address in other_config.settings.addresses.clone() {
+        if other_pool
+            .execute_on_primary(&address, &PROBE_COMMAND)
+            .await
+            .is_ok_and(|reply| reply.as_error().is_none())
+        {
+            return Some(other_config);
+        }
+    }
+    None
 }
 
 async fn fetch_referral(pool: &ConnectionPool, address: &str) -> Option<Location> {

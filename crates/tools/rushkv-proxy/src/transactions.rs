@@ -14,10 +14,15 @@ use super::session::Session;
 
 pub type Transaction = rushkv_session::Transaction<()>;
 
-/// Returns whether `transaction` cannot be part of a batch, because it has watches or no slot, or needs a check of all partitions.
+/// Returns whether `transaction` cannot be part of a batch, because it has watches or no slot, needs a check of all partitions,
+/// or publishes across slots.
 pub fn is_exclusive_transaction(transaction: &Transaction, has_checked_partitions: bool) -> bool {
     let needs_check = transaction.is_bound_by_channels() && !has_checked_partitions;
-    !transaction.is_aborted() && (transaction.has_watches() || !transaction.has_keys() || needs_check)
+    !transaction.is_aborted()
+        && (transaction.has_watches()
+            || !transaction.has_keys()
+            || needs_check
+            || transaction.publishes_across_slots())
 }
 
 /// Returns the slots of the keys of `transaction`, and whether it writes.

@@ -94,6 +94,10 @@ impl Links {
         Self { seed_addresses, ..Self::default() }
     }
 
+    pub(super) fn set_seed_addresses(&mut self, seed_addresses: Vec<ServerAddress>) {
+        self.seed_addresses = seed_addresses;
+    }
+
     pub(super) fn set_event_flags(&mut self, event_flags: EventFlags) {
         if std::mem::replace(&mut self.event_flags, event_flags) != event_flags {
             self.sequence += 1;

@@ -106,6 +106,11 @@ impl Hub {
         }
     }
 
+    /// Replaces the addresses of [`Self::new`], before the first [`Self::advance_hub`].
+    pub fn set_seed_addresses(&mut self, addresses: &[String]) {
+        self.links.set_seed_addresses(addresses.iter().map(|address| address.as_str().into()).collect());
+    }
+
     /// Returns the number of subscribers, including those whose removal is unfinished.
     pub fn get_subscriber_count(&self) -> usize {
         self.subscribers.len() - self.free_ids.len()

@@ -23,8 +23,8 @@ use crate::executor::waiting::Wait;
 
 /// The longest wait of a reply for its relays. The request has taken effect, and its client must not time out.
 const HOLD_TIMEOUT: Duration = Duration::from_millis(500);
-/// The memory of the messages that wait for a relay, above which further ones are dropped.
-const MAX_QUEUED_BYTES: usize = 64 << 20;
+/// The memory of the messages that wait for a relay, from which requests that may add to them wait.
+const MAX_QUEUED_BYTES: usize = 32 << 20;
 /// The size of a relay from which it takes no further message.
 const RELAY_BYTES: usize = 128 << 10;
 const MESSAGE_OVERHEAD_BYTES: usize = 128;
@@ -74,6 +74,10 @@ pub(super) struct Releases {
     sweeps: BTreeMap<(PartitionId, Version), PendingPublications>,
 }
 
+fn compute_channel_slot(channel: &[u8]) -> Slot {
+    compute_slot(find_routing_key(channel).unwrap_or(channel))
+}
+
 fn compute_memory_bytes(message: &Message) -> usize {
     MESSAGE_OVERHEAD_BYTES + message.channel.len() + message.payload.len()
 }
@@ -89,18 +93,30 @@ impl Server {
         PendingPublications { epoch, publications, memory_bytes, _token }
     }
 
-    /// Returns whether the write `request` may publish, and must wait for a planned change of primary. That change waits for
+    /// Returns whether the write `request` may publish, and must wait for the relays or a planned change of primary. That change waits for
     /// the transactions with watches, so those continue.
     #[inline]
     pub(crate) fn must_pause_publisher(&self, Request { header, commands, .. }: &Request<'_>) -> bool {
         let may_publish = |command: &Command<'_>| {
             command.get_script_command().is_some() || command.iter_channels().next().is_some()
         };
-        !self.pubsub.link_revisions.is_empty()
+        let is_changing = !self.pubsub.link_revisions.is_empty()
             && self.replicator.begin_publication(header.partition).is_none()
             && header.origin.watch_role == WatchRole::None
-            && !header.has_long_work()
-            && (self.pubsub.receives_events || commands.iter().any(may_publish))
+            && (self.pubsub.receives_events || commands.iter().any(may_publish));
+        let is_relay_full = self.pubsub.releases.queued_bytes >= MAX_QUEUED_BYTES
+            && commands.iter().any(|command| self.may_relay(*command, header.partition));
+        (is_changing || is_relay_full) && !header.has_long_work()
+    }
+
+    /// Returns whether `command` may publish to a channel outside of `partition`. A relay never does, so it never waits for itself.
+    #[cold]
+    fn may_relay(&self, command: Command<'_>, partition: PartitionId) -> bool {
+        let partition_count = self.replicator.get_map().get_partition_count();
+        command.get_script_command().is_some_and(|script| self.scripts.may_publish(script))
+            || command
+                .iter_channels()
+                .any(|channel| get_partition(compute_channel_slot(channel), partition_count) != partition)
     }
 
     /// Adds the publications of the request that has just executed to its reply, which is the last that waits in `partition`.
@@ -237,10 +253,11 @@ impl Server {
                     }
                 }
                 Publication::Message(message @ Message { kind: ChannelKind::Classic, channel, .. })
-                    if let slot = find_routing_key(channel).map_or(compute_slot(channel), compute_slot)
+                    if let slot = compute_channel_slot(channel)
                         && get_partition(slot, partition_count) != partition =>
                 {
-                    relayed_count += usize::from(self.queue_relay(host, slot, message, reply_id));
+                    self.queue_relay(slot, message, reply_id);
+                    relayed_count += 1;
                 }
                 Publication::Message(Message { kind, channel, payload }) => self.send_delivery(
                     host,
@@ -252,20 +269,14 @@ impl Server {
         relayed_count
     }
 
-    /// Returns false if `message` has been dropped.
-    fn queue_relay(&mut self, host: &mut dyn Host, slot: Slot, message: &Message, reply_id: u64) -> bool {
+    fn queue_relay(&mut self, slot: Slot, message: &Message, reply_id: u64) {
         let Releases { queues, due_slots, queued_bytes, .. } = &mut self.pubsub.releases;
-        if *queued_bytes + compute_memory_bytes(message) > MAX_QUEUED_BYTES {
-            host.count_event("server_pubsub_relay_failed");
-            return false;
-        }
         *queued_bytes += compute_memory_bytes(message);
         let queue = queues.entry(slot).or_insert_with(|| {
             due_slots.push(slot);
             RelayQueue::default()
         });
         queue.messages.push_back((message.clone(), reply_id));
-        true
     }
 
     /// Starts the due relays, sends the replies that have waited too long, and returns the time of the next work.

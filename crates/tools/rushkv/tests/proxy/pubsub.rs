@@ -208,6 +208,21 @@ fn pipeline_of_commands_scripts_and_transactions_publishes_in_order() {
 }
 
 #[test]
+fn transaction_across_slots_publishes_in_order() {
+    let cluster =
+        TestCluster::start_without_failover(ClusterSettings { server_count: 5, ..Default::default() });
+    let proxy = Proxy::start(&cluster, &["--allow-non-atomic"]);
+    let (mut subscriber, mut client) = (subscribe_at(&proxy.address, "SUBSCRIBE a"), proxy.connect());
+    let steps =
+        (0..50).flat_map(|index| [format!("INCRBY key{index} {index}"), format!("PUBLISH a {index}")]);
+    let commands: Vec<_> = ["MULTI".to_owned()].into_iter().chain(steps).chain(["EXEC".to_owned()]).collect();
+    let reply = client.execute_pipeline(&commands).pop().unwrap();
+    let values = reply.trim_matches(['[', ']']).split(' ').step_by(2);
+    assert!(values.eq((0..50).map(|index| index.to_string())), "{reply}");
+    (0..50).for_each(|index| assert_eq!(subscriber.read_reply().unwrap(), format!("[message a {index}]")));
+}
+
+#[test]
 fn subscriptions_of_the_proxy_outlast_a_kill_and_a_freeze() {
     let mut cluster = TestCluster::start(5);
     let proxy = Proxy::start(&cluster, &[]);
