@@ -38,6 +38,14 @@ impl Extension for ArchiveReport {
     const TAG: &'static str = "archive-report";
 }
 
+/// A hash of the users that a server has loaded. Each heartbeat with a report has it, if there are any.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct UsersDigest(pub u64);
+
+impl Extension for UsersDigest {
+    const TAG: &'static str = "users-digest";
+}
+
 /// The number of pops whose undelivered items are only on the server's disk. Each heartbeat with a report has it, unless it is 0.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PendingReturnCount(pub u32);

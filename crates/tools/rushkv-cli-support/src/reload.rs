@@ -18,8 +18,8 @@ pub fn catch_reload_signal() -> std::io::Result<()> {
     Ok(())
 }
 
-/// Calls `reload_credentials` at each SIGHUP, and passes a description of the result to `log_result`. A reload that
-/// fails must change nothing. [`describe_reload`] reports the certificate of `security`.
+/// Calls `reload_credentials` at each SIGHUP, and passes a description of the result to `log_result`. A file that
+/// is invalid must change nothing. [`describe_reload`] reports the certificate of `security`.
 pub fn start_reloader(
     security: Security,
     reload_credentials: impl Fn() -> anyhow::Result<()> + Send + 'static,

@@ -118,6 +118,28 @@ impl ScriptEngine {
         offsets.any(|offset| offset < 2 || !source[offset - 2].eq_ignore_ascii_case(&b's'))
     }
 
+    /// For an `EVALSHA` of a cached script, returns the equivalent request with `EVAL`, which any server can run.
+    pub fn expand_script(&self, command: Command<'_>) -> Option<Vec<u8>> {
+        let script_command = command.get_script_command().filter(|command| !command.has_script_source())?;
+        let name: &[u8] = if script_command.spec.name == "evalsha" { b"EVAL" } else { b"EVAL_RO" };
+        let source = self.find_source(script_command.arguments[1])?;
+        let wrapper = &command.arguments[..command.arguments.len() - script_command.arguments.len()];
+        let mut frame = Vec::new();
+        rushkv_resp::encode_request(
+            &mut frame,
+            &[wrapper, &[name, &source], &script_command.arguments[2..]].concat(),
+        );
+        Some(frame)
+    }
+
+    /// Fails with `NOSCRIPT` if `command` names a script that is not cached.
+    pub fn check_script(&self, command: Command<'_>) -> std::result::Result<(), CommandError> {
+        match command.get_script_command().filter(|command| !command.has_script_source()) {
+            Some(command) if self.find_source(command.arguments[1]).is_none() => Err(NO_SCRIPT_ERROR.into()),
+            _ => Ok(()),
+        }
+    }
+
     /// Caches the script of `command` if it is an `EVAL`, so that a later `EVALSHA` finds it even if `command` has not run.
     pub fn remember_script(&self, command: Command<'_>) {
         if let Some(command) = command.get_script_command().filter(Command::has_script_source) {

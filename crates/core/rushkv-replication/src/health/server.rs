@@ -7,7 +7,7 @@ use super::saturation::SaturationDetector;
 use super::starvation::StarvationMeter;
 use crate::clock::RunTime;
 use rushkv_types::Duration;
-use rushkv_types::server_details::ArchiveReport;
+use rushkv_types::server_details::{ArchiveReport, UsersDigest};
 use rushkv_types::starvation::CpuUsage;
 use rushkv_types::storage::StorageError;
 
@@ -29,6 +29,7 @@ pub(crate) struct ServerHealth {
     /// The number of pops whose undelivered items only this server has.
     pub pending_return_count: u32,
     pub archive_report: Option<ArchiveReport>,
+    pub users_digest: Option<UsersDigest>,
     /// The entries that the followers have appended since the previous report.
     pub backup_write_count: u64,
 

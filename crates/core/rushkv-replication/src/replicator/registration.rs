@@ -303,6 +303,11 @@ impl Replicator {
         if has_report && let Some(report) = &self.context.health.archive_report {
             heartbeat.extensions.set(report);
         }
+        self.context
+            .health
+            .users_digest
+            .filter(|_| has_report)
+            .inspect(|digest| heartbeat.extensions.set(digest));
         usage.inspect(|usage| heartbeat.extensions.set(usage));
         self.report_kept_replicas(&mut heartbeat);
         if has_report && self.context.health.pending_return_count > 0 {

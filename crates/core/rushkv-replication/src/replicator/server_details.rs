@@ -1,7 +1,7 @@
 //! Collects what the managers need only for the operator.
 
 use rushkv_types::Duration;
-use rushkv_types::server_details::{ArchiveReport, CERTIFICATE_WARNING_SECONDS, ServerDetails};
+use rushkv_types::server_details::{ArchiveReport, CERTIFICATE_WARNING_SECONDS, ServerDetails, UsersDigest};
 
 use super::Replicator;
 use crate::cluster::manager_link::compute_rate;
@@ -24,6 +24,11 @@ impl Replicator {
     /// Sets what the next heartbeats say about the continuous backup.
     pub fn set_archive_report(&mut self, report: Option<ArchiveReport>) {
         self.context.health.archive_report = report;
+    }
+
+    /// Sets what the next heartbeats say about the loaded users.
+    pub fn set_users_digest(&mut self, digest: Option<UsersDigest>) {
+        self.context.health.users_digest = digest;
     }
 
     /// Records that `count` requests of `user` have been shed under overload.

@@ -186,7 +186,9 @@ impl Server {
         let (number, forwarded_at) = (self.forwarding.sessions.request_count, self.now);
         self.forwarding.sessions.request_count += 1;
         let is_transaction = request.header.operation != Operation::Command;
-        let transaction_step = is_transaction.then(|| self.encode_transaction_step(request));
+        let expanded_frames = self.expand_scripts(request);
+        let frames = expanded_frames.as_deref().unwrap_or(request.frames);
+        let transaction_step = is_transaction.then(|| self.encode_transaction_step(&request.header, frames));
         // A change of the user or the protocol waits for all replies, and so for the end of the session.
         if !self.forwarding.sessions.sessions.contains_key(&origin.connection) {
             let user = self.prepare_user_client(origin.connection, partition);
@@ -205,7 +207,7 @@ impl Server {
             self.forwarding.sessions.sessions.insert(origin.connection, session);
         }
         let session = self.forwarding.sessions.sessions.get_mut(&origin.connection).expect("it was added");
-        session.pipeline.push_step(slot, is_write, transaction_step.as_deref().unwrap_or(request.frames), ());
+        session.pipeline.push_step(slot, is_write, transaction_step.as_deref().unwrap_or(frames), ());
         session.requests.push_back(ForwardedRequest {
             origin,
             partition,

@@ -1,15 +1,34 @@
 //! The form in which a transaction without watches is forwarded. It names the connection of its client, because the primary
 //! decides whether it may have lost a `WATCH`. See [`crate::compat::lost_watches`].
 
+use std::collections::BTreeSet;
+
 use rushkv_commands::{SessionAction, SessionAnnotation};
+use rushkv_resp::limits::MAX_REQUEST_BYTES;
 use rushkv_resp::{Protocol, ReplyFramer, ReplyWriter, encode_request, parse_integer};
 
 use crate::Server;
-use crate::executor::request::Request;
+use crate::executor::request::{Request, RequestHeader};
 
 impl Server {
-    /// Returns the step of a batch that runs the transaction `request`.
-    pub(super) fn encode_transaction_step(&self, Request { header, frames, .. }: &Request<'_>) -> Vec<u8> {
+    /// Returns the frames of `request` with the source of each script, if it names a cached one. Its client may never learn of the
+    /// primary, and so cannot load a script there.
+    pub(super) fn expand_scripts(&self, request: &Request<'_>) -> Option<Vec<u8>> {
+        request.commands.iter().find_map(|command| command.get_script_command())?;
+        let (mut frames, mut digests) = (Vec::new(), BTreeSet::new());
+        for &command in request.commands {
+            // The primary caches a source, unless a wrapper keeps it from running.
+            let is_loaded = command.spec.name.starts_with("evalsha") && !digests.insert(command.arguments[1]);
+            match (!is_loaded).then(|| self.scripts.expand_script(command)).flatten() {
+                Some(frame) => frames.extend(frame),
+                None => encode_request(&mut frames, command.arguments),
+            }
+        }
+        Some(frames).filter(|frames| frames.len() <= MAX_REQUEST_BYTES / 2)
+    }
+
+    /// Returns the step of a batch that runs the transaction of `header`, whose commands are `frames`.
+    pub(super) fn encode_transaction_step(&self, header: &RequestHeader, frames: &[u8]) -> Vec<u8> {
         let id = header.origin.connection;
         let connection = self.clients.get_connection(id).expect("a request has a connection");
         let action = SessionAction::Execute(self.now - connection.description.connected_at);

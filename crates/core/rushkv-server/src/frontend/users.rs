@@ -8,7 +8,9 @@ use std::fmt;
 use std::num::NonZero;
 use std::str::FromStr;
 
-use rushkv_types::driver::Host;
+use rushkv_types::driver::{ConnectionId, Host};
+use rushkv_types::frame::append_value;
+use rushkv_types::server_details::UsersDigest;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 use subtle::ConstantTimeEq;
@@ -142,7 +144,23 @@ pub(crate) fn authenticate_user(users: &[User], name: &[u8], password: &[u8]) ->
     user_index.filter(|_| is_verified)
 }
 
+/// Returns a hash of the names, passwords and permissions of `users` in any order, unless there are none.
+pub(crate) fn compute_users_digest(users: &[User]) -> Option<UsersDigest> {
+    let hash_user = |User { name, password_hash, key_prefixes, role, .. }: &User| {
+        let mut bytes = Vec::new();
+        append_value(&mut bytes, &(name, password_hash, key_prefixes, role));
+        u64::from_le_bytes(*Sha256::digest(bytes).first_chunk().expect("a digest has 32 bytes"))
+    };
+    users.iter().map(hash_user).reduce(u64::wrapping_add).map(UsersDigest)
+}
+
 impl Server {
+    /// Returns whether the connection `id` receives data by the permissions that it had earlier, so that it must keep its user.
+    pub(crate) fn has_fixed_user(&self, id: ConnectionId) -> bool {
+        self.feeds.has_consumer(id)
+            || self.clients.get_connection(id).is_some_and(|connection| connection.is_pubsub_link)
+    }
+
     /// Sets the Unix time in seconds at which the reloaded certificate expires.
     pub fn set_certificate_expiry(&mut self, expiry_s: Option<u64>) {
         self.replicator.set_certificate_expiry(expiry_s);
@@ -169,6 +187,7 @@ impl Server {
             }
         }
         self.clients.scheduler.replace_users(&users);
+        self.replicator.set_users_digest(compute_users_digest(&users));
         self.settings.users = users;
     }
 }

@@ -48,7 +48,6 @@ impl KeyFilter {
 }
 
 struct Consumer {
-    identity: Identity,
     filter: Arc<KeyFilter>,
     /// The outstanding request, and the time of its heartbeat.
     request: Option<(Origin, Instant)>,
@@ -78,6 +77,10 @@ pub(crate) struct FeedCompletion {
 }
 
 impl Feeds {
+    pub(crate) fn has_consumer(&self, id: ConnectionId) -> bool {
+        self.consumers.contains_key(&id)
+    }
+
     /// Records that a promoted partition has committed entries.
     #[inline]
     pub(crate) fn record_commit(&mut self, partition: PartitionId) {
@@ -213,12 +216,12 @@ pub(crate) fn run_changes(server: &mut Server, call: &mut Invocation<'_>) -> Com
     if server.is_draining() || server.get_partition_count().is_err() {
         return Err("TRYAGAIN this server is starting or stopping".into());
     }
-    let identity = server.get_identity(call.connection);
-    if server.feeds.consumers.get(&call.connection).is_none_or(|consumer| consumer.identity != identity) {
+    if !server.feeds.has_consumer(call.connection) {
         if server.replicator.get_retention_policy().and_then(|policy| policy.log).is_none() {
             return Err(FEED_DISABLED_ERROR.into());
         }
-        let consumer = server.create_consumer(identity, request.key_prefix.into_vec());
+        let consumer =
+            server.create_consumer(server.get_identity(call.connection), request.key_prefix.into_vec());
         server.feeds.consumers.insert(call.connection, consumer);
     }
     let origin = server.defer_reply(Origin::new_ordered(call.connection));
@@ -257,7 +260,6 @@ impl Server {
             |&partition: &PartitionId| (partition, FeedUpdate::Promoted(self.get_primary_epoch(partition)));
         let topology = self.describe_topology();
         Consumer {
-            identity,
             filter: Arc::new(KeyFilter { prefix, permitted_prefixes }),
             request: None,
             subscriptions: BTreeMap::new(),

@@ -537,6 +537,18 @@ fn forwarded_replies_for_a_client_that_does_not_read_take_bounded_memory() {
 }
 
 #[test]
+fn forwarded_script_runs_at_a_primary_that_lacks_it() {
+    run_adjusted_script(add_server, |script| {
+        let (_, session) = start_forwarding(script);
+        let digest = script.execute_in_session(session, "SCRIPT LOAD return(7)");
+        let call = format!("EVALSHA {digest} 1 {{a}}");
+        assert_eq!(execute_pipeline(script, session, &format!("MULTI\n{call}\n{call}\nEXEC"))[3], "[7, 7]");
+        let digest = script.execute_in_session(session, "SCRIPT LOAD return(8)");
+        assert_eq!(script.execute_in_session(session, &format!("EVALSHA {digest} 1 {{a}}")), "8");
+    });
+}
+
+#[test]
 fn transaction_is_forwarded_within_its_pipeline() {
     run_adjusted_script(add_server, |script| {
         let (_, session) = start_forwarding(script);

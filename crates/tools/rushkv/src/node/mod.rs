@@ -98,16 +98,15 @@ fn start_node_reloader(
 ) -> std::io::Result<()> {
     let described_security = security.clone();
     let reload_credentials = move || {
-        let users = users_directory.as_deref().map(read_users).transpose()?;
-        security.reload_certificates()?;
-        if let Some(users) = users {
+        // An invalid certificate must not keep a removed user.
+        let result = security.reload_certificates();
+        if let Some(directory) = &users_directory {
             let expiry_s = security.find_certificate_expiry();
-            driver.update_node(move |server: &mut Server, host| {
-                server.replace_users(host, users);
-                server.set_certificate_expiry(expiry_s);
-            });
+            driver.update_node(move |server: &mut Server, _| server.set_certificate_expiry(expiry_s));
+            let users = read_users(directory)?;
+            driver.update_node(move |server: &mut Server, host| server.replace_users(host, users));
         }
-        Ok(())
+        result
     };
     start_reloader(described_security, reload_credentials, |result| match result {
         Ok(message) => tracing::info!("{message}"),

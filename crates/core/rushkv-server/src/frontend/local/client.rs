@@ -74,8 +74,9 @@ fn authenticate_caller(
         server.counters.authentication_failures += 1;
         return Err("WRONGPASS invalid username-password pair or user is disabled.".into());
     };
+    let has_fixed_user = server.has_fixed_user(call.connection);
     let connection = server.get_caller(call);
-    if (connection.session.subscriber.is_some() || connection.is_pubsub_link)
+    if (connection.session.subscriber.is_some() || has_fixed_user)
         && connection.identity != Identity::User(user_index)
     {
         return Err(rushkv_session::USER_CHANGE_ERROR.into());

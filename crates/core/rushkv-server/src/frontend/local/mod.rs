@@ -120,6 +120,9 @@ impl Server {
             Action::Watch(keys) => transaction::run_watch(self, call, keys)?,
             Action::Login(login) => client::run_login(self, call, login)?,
             Action::SetReplyMode(mode) => self.get_caller(call).output.reply_mode.set_mode(mode),
+            Action::Reset if self.has_fixed_user(call.connection) => {
+                self.get_caller(call).barrier = Barrier::Closing
+            }
             Action::Reset => {
                 self.get_caller(call).output.reply_mode = ReplyMode::On;
                 self.end_subscriptions(call.connection);
