@@ -207,8 +207,8 @@ class RecoveryAudit:
         options = [f"--{each}" for each in self.archive_options]
         return cluster.run_admin("archive", *arguments, *options).strip()
 
-    def wait_for_archive(self, cluster: DevCluster) -> None:
-        """Waits until the archive covers the present, and all short TTLs have expired."""
+    def wait_for_archive(self, cluster: DevCluster, seeding_count: int = 0) -> None:
+        """Waits until the archive covers the present, and all short TTLs have expired. Each seeding is a gap."""
         end_ms = 1000 * (get_time() + MAX_SHORT_TTL_SECONDS + 0.1)
 
         def is_covered() -> bool:
@@ -216,8 +216,8 @@ class RecoveryAudit:
                 "archive", "status", "--json", *(f"--{each}" for each in self.archive_options)
             )
             ranges = json.loads(result.stdout)["ranges"] if result.stdout else []
-            assert len(ranges) <= 1, f"the archive has a gap: {ranges}"
-            return bool(ranges and ranges[0][1] > end_ms)
+            assert len(ranges) <= 1 + seeding_count, f"the archive has a gap: {ranges}"
+            return bool(ranges and ranges[-1][1] > end_ms)
 
         wait_until(is_covered, "a complete archive")
 
@@ -339,7 +339,7 @@ class RecoveryAudit:
         recorder.read_final_logs(proxy.address)
         print_event(str(Counter((each.client, each.outcome) for each in recorder.history.operations)))
         yield from checker.check_history(recorder.history)
-        self.wait_for_archive(clusters[1])
+        self.wait_for_archive(clusters[1], seeding_count=1)
         yield from self.check_states(proxy.address, dict.fromkeys(HASH_KEYS, get_time()))
         yield from consumer.check_events(self.history, has_been_standby=True)
         self.restore_keys(clusters[self.arguments.fault_count % 2], restore_time)

@@ -3,11 +3,15 @@
 use std::collections::BTreeMap;
 use std::sync::Mutex;
 
+use rushkv_commands::{Change, Header, Key, MutationBuffer, ObjectType};
+use rushkv_store::{MemoryEngine, WriteApplier};
 use rushkv_types::retention::LogCursor;
-use rushkv_types::{ClusterId, EntryId, Epoch, PartitionId, StoreId, Version};
+use rushkv_types::storage::Engine;
+use rushkv_types::{ClusterId, EntryId, Epoch, PartitionId, ReplicaId, StoreId, Version};
 
 use super::*;
 
+const MAX_OBJECT_COUNT: usize = 8;
 const DAY_MS: u64 = 86_400_000;
 const DIRECTORY: PartitionDirectory =
     PartitionDirectory { cluster: ClusterId(1), partition: PartitionId::FIRST };
@@ -17,7 +21,11 @@ struct MemoryStore(Mutex<BTreeMap<String, Vec<u8>>>);
 
 impl ObjectStore for MemoryStore {
     fn put_object(&self, name: &str, bytes: Vec<u8>) -> ArchiveResult<()> {
-        self.0.lock().unwrap().insert(name.to_owned(), bytes);
+        let mut objects = self.0.lock().unwrap();
+        if objects.len() == MAX_OBJECT_COUNT {
+            return Err(ArchiveError::Store("the store is full".to_owned()));
+        }
+        objects.insert(name.to_owned(), bytes);
         Ok(())
     }
 
@@ -171,4 +179,30 @@ fn time_that_two_generations_cover_has_the_first_and_an_overlap() {
             overlaps.map(|pair| pair.map(|plan| plan.get_end().generation.sequence)).collect();
         assert_eq!(sequences, expected, "{day:?}");
     }
+}
+
+#[test]
+fn snapshot_that_fills_the_store_deletes_its_pages() {
+    let (store, engine, replica) = (MemoryStore::default(), MemoryEngine::new(), ReplicaId(1));
+    let (mut applier, mut mutations) = (WriteApplier::new(&engine, replica, None), MutationBuffer::default());
+    for index in 0..2 * MAX_OBJECT_COUNT {
+        let header = Header {
+            object_type: ObjectType::String,
+            expires_at: None,
+            version: Version(1),
+            member_count: 0,
+            value: b"value",
+        };
+        mutations.push_change(Key::from_user(index.to_string().as_bytes()), Change::PutHeader(header));
+    }
+    applier.push_write(false, mutations.as_bytes()).and_then(|()| applier.flush_writes()).unwrap();
+    let mut upload = SnapshotUpload::new(
+        (DIRECTORY, build_generation(1)),
+        (replica, engine.open_snapshot()),
+        build_cursor(1),
+        DAY_MS,
+    );
+    let page_count =
+        std::iter::repeat_with(|| upload.upload_page(&store, &engine, 1)).take_while(Result::is_ok).count();
+    assert_eq!((page_count, store.0.lock().unwrap().len()), (MAX_OBJECT_COUNT, 0));
 }

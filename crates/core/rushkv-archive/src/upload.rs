@@ -85,6 +85,17 @@ impl SnapshotUpload {
         read_stored_time(engine, replica).map(|time| (engine.open_snapshot(), time))
     }
 
+    /// Deletes the pages so far, unless an earlier attempt with the same name is complete.
+    fn delete_pages(&self, store: &dyn ObjectStore) -> ArchiveResult<()> {
+        let snapshots = store.list_objects(&self.directory.format_directory("snapshots"), "")?;
+        let mut snapshots = snapshots.iter().filter_map(|(name, _)| SnapshotName::parse_name(name));
+        if snapshots.any(|snapshot| self.name.get_page_name(0).belongs_to(&snapshot)) {
+            return Ok(());
+        }
+        let pages = (0..=self.manifest.len() as u64).map(|index| self.name.get_page_name(index));
+        store.delete_objects(&pages.map(|page| self.directory.format_page(page)).collect::<Vec<_>>())
+    }
+
     /// Uploads the next page of about `max_bytes`, and returns its uncompressed size. After the last page it completes the
     /// snapshot, and also returns its name. It cannot continue after an error.
     pub fn upload_page(
@@ -97,7 +108,9 @@ impl SnapshotUpload {
         let page_bytes = page.as_ref().map_or(0, |page| page.mutations.len());
         if let Some(page) = page {
             let name = self.directory.format_page(self.name.get_page_name(self.manifest.len() as u64));
-            self.name.byte_count += put_value(store, &name, &page.mutations)?;
+            // The pages of repeated attempts would keep a full store full. Pruning deletes those that remain.
+            self.name.byte_count +=
+                put_value(store, &name, &page.mutations).inspect_err(|_| _ = self.delete_pages(store))?;
             self.manifest.push(page.slots);
         }
         if !self.pages.is_finished() {

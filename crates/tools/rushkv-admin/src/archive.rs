@@ -74,10 +74,17 @@ pub async fn run_archive(
             print_reply(&reply, is_json)?;
             if is_json { Ok(()) } else { write_output(&format!("the archive {}", describe_policy(policy))) }
         }
-        ArchiveAction::Disable => print_reply(
-            &connect()?.execute_request(&AdminRequest::SetArchive { policy: None }).await?,
-            is_json,
-        ),
+        ArchiveAction::Disable => {
+            let client = connect()?;
+            let policy = client.fetch_status().await?.retention.archive.filter(|_| !is_json);
+            print_reply(&client.execute_request(&AdminRequest::SetArchive { policy: None }).await?, is_json)?;
+            policy.map_or(Ok(()), |ArchivePolicy { retention_ms, interval_ms }| {
+                let [retention, interval] = [retention_ms, interval_ms].map(format_duration_ms);
+                write_output(&format!(
+                    "to resume: rushkv admin archive enable --retention {retention} --interval {interval}"
+                ))
+            })
+        }
         ArchiveAction::Status { archive, limits } => {
             let status = rushkv_backup::inspect_archive(&archive, &limits)?;
             write_output(&if is_json { serde_json::to_string(&status)? } else { format_status(&status)? })

@@ -2,14 +2,18 @@
 
 use std::time::Duration;
 
+use anyhow::{Context, bail};
 use rushkv_cli_support::admin_client::AdminClient;
 use rushkv_cli_support::duration::{format_duration_ms, parse_duration_ms};
 use rushkv_cli_support::output::write_output;
 use rushkv_cli_support::size::{format_bytes, parse_size};
-use rushkv_client::Reply;
+use rushkv_client::{Client, Reply, Request};
 use rushkv_manager::admin::AdminRequest;
+use rushkv_resp::encode_request;
 use rushkv_types::feed::{FEED_DISABLED_ERROR, FeedRequest};
 use rushkv_types::retention::LogRetention;
+use rushkv_types::standby::{TransferReply, TransferRequest, decode_message, encode_message};
+use rushkv_types::{PartitionId, get_slot_range};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
@@ -32,7 +36,11 @@ pub enum ChangesAction {
         max_size: Option<u64>,
     },
     /// Ends all consumers, and deletes the retained writes.
-    Disable,
+    Disable {
+        /// Proceeds although the cluster has a standby, whose copies then need `standby attach --replace`.
+        #[arg(long)]
+        strand_standby: bool,
+    },
 }
 
 /// Runs `admin changes`, and prints the resulting retention.
@@ -46,7 +54,14 @@ pub async fn run_changes(client: &AdminClient, action: ChangesAction, is_json: b
                 max_bytes: max_size.unwrap_or(current.max_bytes),
             }))
         }
-        ChangesAction::Disable => Some(None),
+        ChangesAction::Disable { strand_standby } => {
+            if !strand_standby {
+                require_no_standby(client)
+                    .await
+                    .context("nothing was changed; --strand-standby skips this check")?;
+            }
+            Some(None)
+        }
     };
     if let Some(retention) = request {
         client.execute_request(&AdminRequest::SetLogRetention { retention }).await?;
@@ -67,6 +82,40 @@ pub async fn run_changes(client: &AdminClient, action: ChangesAction, is_json: b
             format_bytes(max_bytes)
         ),
     })
+}
+
+/// Fails if a partition belongs to a pair of clusters, whose replication reads the retained log.
+async fn require_no_standby(client: &AdminClient) -> anyhow::Result<()> {
+    let status = client.fetch_status().await?;
+    if status.retention.log.is_none() {
+        return Ok(());
+    }
+    let (client, argument) =
+        (Client::new(client.get_config().clone()), encode_message(&TransferRequest::ReadStatus));
+    let start_call = |partition: PartitionId| {
+        let (slot, mut commands) =
+            (get_slot_range(partition, status.partitions.len() as u32).start, Vec::new());
+        encode_request(
+            &mut commands,
+            &[b"RKV.PARTITION", partition.to_string().as_bytes(), b"TRANSFER", &argument],
+        );
+        (partition, client.submit_request(Request { slot, commands: &commands, ..Request::default() }))
+    };
+    let calls: Vec<_> = status.partitions.iter().map(|partition| start_call(partition.id)).collect();
+    for (partition, call) in calls {
+        let reply = call.await?.decode_reply();
+        let transfer: Option<TransferReply> =
+            reply.as_ref().and_then(Reply::as_bytes).and_then(decode_message);
+        if let Some(record) =
+            transfer.with_context(|| format!("partition {partition} has replied {reply:?}"))?.status.record
+        {
+            bail!(
+                "the replication between this cluster and cluster {} needs the retained log",
+                record.peer.cluster
+            );
+        }
+    }
+    Ok(())
 }
 
 /// Waits until the server at `address` has learned that the feed is on, or fails otherwise.

@@ -15,6 +15,8 @@ const KEY_PREFIX: &str = "{rushkv:restore-progress}:lease:";
 const TTL_MS: &str = "15000";
 /// The holder stops writing this long after it has sent its last successful renewal. That covers a failover.
 const VALIDITY: Duration = Duration::from_secs(12);
+/// It starts no write this long after a renewal, but waits for the next. So it stops this soon after a `FLUSHALL`.
+pub(super) const MAX_RENEWAL_AGE: Duration = Duration::from_secs(2);
 const RENEWAL_INTERVAL: Duration = Duration::from_millis(500);
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// A lease lasts this long only if the clocks of the cluster have been set back.
@@ -27,10 +29,11 @@ fn read_clocks() -> ClockReadings {
     (Instant::now(), SystemTime::now())
 }
 
-/// A thread renews the lease until this is dropped. A lease that has expired is never renewed.
+/// A thread renews the lease until this is dropped. A lease that has expired, or has been deleted, is never renewed.
 pub(super) struct Lease {
     pub id: u64,
-    renewed_at: Arc<Mutex<ClockReadings>>,
+    /// When the last successful renewal was sent. It is absent once the key is gone.
+    renewed_at: Arc<Mutex<Option<ClockReadings>>>,
 }
 
 fn format_key(id: u64) -> String {
@@ -39,7 +42,7 @@ fn format_key(id: u64) -> String {
 
 impl Lease {
     pub async fn create(client: &AdminClient) -> anyhow::Result<Self> {
-        let lease = Self { id: draw_client_seed(), renewed_at: Arc::new(Mutex::new(read_clocks())) };
+        let lease = Self { id: draw_client_seed(), renewed_at: Arc::new(Mutex::new(Some(read_clocks()))) };
         let (key, config, shared_time) =
             (lease.get_key(), client.get_config().clone(), Arc::downgrade(&lease.renewed_at));
         execute_command(client, &["SET", &key, "", "PX", TTL_MS])
@@ -52,10 +55,11 @@ impl Lease {
                 while shared_time.strong_count() > 0 {
                     let (sent_at, result) =
                         (read_clocks(), client.execute_command(&["PEXPIRE", &key, TTL_MS]).await);
-                    if result.is_ok_and(|response| response.reply.as_integer() == Some(1))
+                    if let Ok(response) = result
                         && let Some(renewed_at) = shared_time.upgrade()
                     {
-                        *renewed_at.lock().expect("a panic aborts the process") = sent_at;
+                        *renewed_at.lock().expect("a panic aborts the process") =
+                            (response.reply.as_integer() == Some(1)).then_some(sent_at);
                     }
                     tokio::time::sleep(RENEWAL_INTERVAL).await;
                 }
@@ -68,9 +72,20 @@ impl Lease {
         format_key(self.id)
     }
 
-    fn is_valid(&self) -> bool {
-        let (instant, wall_time) = *self.renewed_at.lock().expect("a panic aborts the process");
-        instant.elapsed().max(wall_time.elapsed().unwrap_or_default()) < VALIDITY
+    /// Returns whether the lease is valid. It blocks the thread, and so the task of its client, while the last renewal is old.
+    fn wait_for_renewal(&self) -> bool {
+        let started_at = Instant::now();
+        loop {
+            let Some((instant, wall_time)) = *self.renewed_at.lock().expect("a panic aborts the process")
+            else {
+                return false;
+            };
+            let age = instant.elapsed().max(wall_time.elapsed().unwrap_or_default());
+            if age < MAX_RENEWAL_AGE || age >= VALIDITY || instant >= started_at {
+                return age < VALIDITY;
+            }
+            std::thread::sleep(POLL_INTERVAL / 10);
+        }
     }
 
     /// Runs `writes` while the lease is valid. After an error, the caller must not run the task of their client again.
@@ -82,10 +97,10 @@ impl Lease {
         std::future::poll_fn(|context| {
             while timer.poll_tick(context).is_ready() {}
             // A poll can block for long before it submits a write, so the lease is also checked after it.
-            match self.is_valid().then(|| writes.as_mut().poll(context)) {
-                Some(poll) if self.is_valid() => poll,
+            match self.wait_for_renewal().then(|| writes.as_mut().poll(context)) {
+                Some(poll) if self.wait_for_renewal() => poll,
                 _ => Poll::Ready(Err(anyhow!(
-                    "{} has not been renewed for {VALIDITY:?}, so another restore may have started",
+                    "{} has been deleted, or not renewed for {VALIDITY:?}, so another restore may have started",
                     self.get_key()
                 ))),
             }

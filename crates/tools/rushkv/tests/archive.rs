@@ -248,6 +248,9 @@ fn feed_and_archive_of_a_standby_have_each_write_of_a_copied_batch() {
         wait_for_archive_end(&standby, &archive, true)
     };
     wait_for_output("attach", "");
+    assert!(
+        active.run_admin_line("changes disable").unwrap_err().to_string().contains("needs the retained log")
+    );
     let seeding_time = read_current_time();
     copy_writes();
     write_users(&active, "first");
@@ -303,6 +306,15 @@ fn enable_keeps_omitted_settings_and_files_are_private() {
     ] {
         cluster.run_admin_line(command).unwrap();
     }
+    cluster.run_admin_line("archive enable --interval 60s").unwrap();
+    assert!(
+        cluster
+            .run_admin_line("changes enable --retention 10s")
+            .unwrap_err()
+            .to_string()
+            .contains("at most half")
+    );
+    cluster.run_admin_line("archive enable --interval 300ms").unwrap();
     let expected = RetentionPolicy {
         log: Some(LogRetention { duration_ms: 7_200_000, max_bytes: 1 << 20 }),
         archive: Some(ArchivePolicy { retention_ms: 30 * 86_400_000, interval_ms: 300 }),
@@ -311,6 +323,7 @@ fn enable_keeps_omitted_settings_and_files_are_private() {
     assert_eq!(status["retention"], serde_json::to_value(expected).unwrap());
     wait_for_archive(&cluster, &format!("--archive={}", path.display()));
     assert_eq!(list_exposed_paths(&path), Vec::<PathBuf>::new());
+    assert!(cluster.run_admin_line("archive disable").unwrap().contains("--retention 30d --interval 300ms"));
 }
 
 /// Returns the first object in the directory `kind` of partition 0.
@@ -377,6 +390,10 @@ fn restore_refuses_a_damaged_archive_and_resumes_after_an_interruption() {
     assert_eq!(cluster.execute_line(&format!("STRLEN {key}")).as_integer(), Some(7 << 20));
 }
 
+fn find_partition(key: &str) -> u32 {
+    rushkv_types::get_partition(rushkv_types::compute_slot(key.as_bytes()), 4).0
+}
+
 /// Starts `admin ARGUMENTS`.
 fn start_admin(cluster: &SecureCluster, arguments: &str) -> Process {
     let mut command = cluster.create_user_command("admin", "admin");
@@ -389,8 +406,6 @@ fn interrupted_restore_keeps_its_end_and_excludes_other_restores() {
     let directory = create_memory_directory();
     let cluster = start_archived_cluster(&[format!("archive={}", directory.path().display())]);
     let archive = format!("--archive={}", directory.path().display());
-    let find_partition =
-        |key: &str| rushkv_types::get_partition(rushkv_types::compute_slot(key.as_bytes()), 4).0;
     let first_user =
         (0..USER_COUNT).map(|index| format!("user:{index}")).find(|user| find_partition(user) == 0).unwrap();
     let earlier_time = wait_for_archive(&cluster, &archive);
@@ -466,4 +481,56 @@ fn restore_of_a_hash_key_is_one_transaction_and_fails_if_a_key_is_created_meanwh
     assert!(!wait_until(TIMEOUT, create_key).unwrap().success());
     let message = std::io::read_to_string(process.0.stderr.take().unwrap()).unwrap();
     assert!(message.contains("an application has created {inbox}:message:"), "{message}");
+}
+
+#[test]
+#[should_panic(expected = "the restore has succeeded with the write of an application")]
+fn known_issue_restore_of_all_keys_keeps_the_write_of_an_application() {
+    let directory = create_memory_directory();
+    let cluster = start_archived_cluster(&[format!("archive={}", directory.path().display())]);
+    let archive = format!("--archive={}", directory.path().display());
+    let time = wait_for_archive(&cluster, &archive);
+    let mut process = start_admin(
+        &cluster,
+        &format!("archive restore {archive} --time {time} --apply --parallelism=1 --max-rate=1KiB"),
+    );
+    // The rate limit keeps the restore in a later partition.
+    wait_until(TIMEOUT, || {
+        ensure!(
+            cluster.execute_line("HEXISTS rushkv:restore-progress 0").as_integer() == Some(1),
+            "not finished"
+        );
+        Ok(())
+    })
+    .unwrap();
+    let key = (0..).map(|index| format!("later:{index}")).find(|key| find_partition(key) == 0).unwrap();
+    let is_written = cluster.execute_line(&format!("SET {key} 1")).as_error().is_none();
+    assert!(
+        !(is_written && process.0.wait().unwrap().success()),
+        "the restore has succeeded with the write of an application"
+    );
+}
+
+#[test]
+fn archive_of_release_0_4_0_is_restored() {
+    let directory = create_memory_directory();
+    let fixture =
+        Path::new(env!("CARGO_MANIFEST_DIR")).join("../../../tests/compatibility/archive-b4d1120.tar.xz");
+    assert!(Command::new("tar").arg("-xf").arg(fixture).current_dir(&directory).status().unwrap().success());
+    let cluster = SecureCluster::start(ClusterSettings {
+        server_count: 3,
+        manager_count: 1,
+        partition_count: 3,
+        extra_arguments: Vec::new(),
+    });
+    let restore = format!("archive restore --archive={} --apply", directory.path().display());
+    for (time_option, value, list_length, stream_length) in
+        [("", "second", 1, 1), (" --time 2027-01-10T12:42:40.175Z", "first", 2, 0)]
+    {
+        cluster.run_admin_line(&format!("{restore}{time_option}")).unwrap();
+        assert_eq!(cluster.execute_line("GET string:0").as_bytes(), Some(value.as_bytes()));
+        let counts = ["LLEN list", "XLEN stream", "HLEN hash", "EXISTS string:1", "EXISTS string:19"]
+            .map(|command| cluster.execute_line(command).as_integer().unwrap());
+        assert_eq!(counts, [list_length, stream_length, 1, 0, 1]);
+    }
 }

@@ -15,17 +15,7 @@ pub(super) fn decide_log_retention(
     map: &ClusterMap,
     log: Option<LogRetention>,
 ) -> Result<AdminAction, String> {
-    let policy = read_policy(map)?;
-    match log {
-        Some(LogRetention { duration_ms, .. }) if duration_ms < MIN_DURATION_MS => {
-            Err(format!("duration_ms is {duration_ms}; it must be at least {MIN_DURATION_MS}"))
-        }
-        Some(LogRetention { max_bytes: 0, .. }) => Err("max_bytes must be positive".to_owned()),
-        None if policy.archive.is_some() => {
-            Err("the archive needs the retained log; run `rushkv admin archive disable` first".to_owned())
-        }
-        _ => Ok(AdminAction::SetRetention(RetentionPolicy { log, ..policy })),
-    }
+    check_policy(RetentionPolicy { log, ..read_policy(map)? }).map(AdminAction::SetRetention)
 }
 
 /// Returns the action that sets the `archive` policy of the cluster with `map`. It also turns the retained log on.
@@ -33,20 +23,31 @@ pub(super) fn decide_archive(
     map: &ClusterMap,
     archive: Option<ArchivePolicy>,
 ) -> Result<AdminAction, String> {
-    let log = read_policy(map)?.log;
-    let Some(ArchivePolicy { retention_ms, interval_ms }) = archive else {
-        return Ok(AdminAction::SetRetention(RetentionPolicy { log, archive }));
-    };
-    let log = log.unwrap_or_default();
-    let max_interval_ms = (retention_ms.min(log.duration_ms) / 2).min(MAX_INTERVAL_MS);
-    if !(MIN_INTERVAL_MS..=max_interval_ms).contains(&interval_ms) {
-        return Err(format!(
-            "interval_ms is {interval_ms}; it must be from {MIN_INTERVAL_MS} to {MAX_INTERVAL_MS}, and at most half of the \
-             archive's retention of {retention_ms} ms and of the log's of {} ms",
-            log.duration_ms
-        ));
+    let log = read_policy(map)?.log.or(archive.map(|_| LogRetention::default()));
+    check_policy(RetentionPolicy { log, archive }).map(AdminAction::SetRetention)
+}
+
+/// Returns `policy` if each setting is valid, and the log outlasts the uploads of the archive.
+fn check_policy(policy: RetentionPolicy) -> Result<RetentionPolicy, String> {
+    match (policy.log, policy.archive) {
+        (Some(LogRetention { duration_ms, .. }), _) if duration_ms < MIN_DURATION_MS => {
+            Err(format!("duration_ms is {duration_ms}; it must be at least {MIN_DURATION_MS}"))
+        }
+        (Some(LogRetention { max_bytes: 0, .. }), _) => Err("max_bytes must be positive".to_owned()),
+        (None, Some(_)) => {
+            Err("the archive needs the retained log; run `rushkv admin archive disable` first".to_owned())
+        }
+        (Some(LogRetention { duration_ms, .. }), Some(ArchivePolicy { retention_ms, interval_ms }))
+            if !(MIN_INTERVAL_MS..=(retention_ms.min(duration_ms) / 2).min(MAX_INTERVAL_MS))
+                .contains(&interval_ms) =>
+        {
+            Err(format!(
+                "the archive's interval_ms is {interval_ms}; it must be from {MIN_INTERVAL_MS} to {MAX_INTERVAL_MS}, and at most \
+                 half of the archive's retention of {retention_ms} ms and of the log's of {duration_ms} ms"
+            ))
+        }
+        _ => Ok(policy),
     }
-    Ok(AdminAction::SetRetention(RetentionPolicy { log: Some(log), archive }))
 }
 
 fn read_policy(map: &ClusterMap) -> Result<RetentionPolicy, String> {
