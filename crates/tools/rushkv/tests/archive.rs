@@ -489,10 +489,12 @@ fn known_issue_restore_of_all_keys_keeps_the_write_of_an_application() {
     let directory = create_memory_directory();
     let cluster = start_archived_cluster(&[format!("archive={}", directory.path().display())]);
     let archive = format!("--archive={}", directory.path().display());
+    let large_key = (0..).map(|index| format!("large:{index}")).find(|key| find_partition(key) == 3).unwrap();
+    cluster.execute_line(&format!("SET {large_key} {}", "v".repeat(1 << 20)));
     let time = wait_for_archive(&cluster, &archive);
     let mut process = start_admin(
         &cluster,
-        &format!("archive restore {archive} --time {time} --apply --parallelism=1 --max-rate=1KiB"),
+        &format!("archive restore {archive} --time {time} --apply --parallelism=1 --max-rate=64KiB"),
     );
     // The rate limit keeps the restore in a later partition.
     wait_until(TIMEOUT, || {

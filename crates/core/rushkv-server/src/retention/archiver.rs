@@ -247,7 +247,15 @@ impl Archiver {
         promoted: impl Iterator<Item = PartitionId>,
         now: Instant,
     ) {
-        if std::mem::replace(&mut self.policy, policy).is_some() != policy.is_some() {
+        let old_policy = std::mem::replace(&mut self.policy, policy);
+        if old_policy != policy {
+            // The next rounds were scheduled with the old interval.
+            self.partitions.values_mut().for_each(|archive| archive.next_attempt_at = now);
+            if self.next_progress_at != Instant::NEVER {
+                self.next_progress_at = now;
+            }
+        }
+        if old_policy.is_some() != policy.is_some() {
             self.partitions.clear();
             self.health = ArchiveHealth::new(now);
             promoted.for_each(|partition| self.record_role(partition, true, now));
