@@ -8,6 +8,7 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
+use crate::extension::{Extension, Extensions};
 use crate::frame::{append_value, take_value};
 use crate::retention::{LogCursor, LogGap};
 use crate::{Address, ClusterId, WallTime};
@@ -41,6 +42,23 @@ pub fn decode_log_end(bytes: &[u8]) -> Option<ReplicaPosition> {
         (TransferRequest::ReadStatus, log_end) => Some(log_end),
         _ => None,
     }
+}
+
+/// Returns the encoding of `message` with `extension`, which [`decode_message`] and release 0.4.0 ignore.
+pub fn encode_extended<E: Extension + Default + PartialEq>(
+    message: &impl Serialize,
+    extension: &E,
+) -> Vec<u8> {
+    match *extension == E::default() {
+        true => encode_message(message),
+        false => encode_message(&(message, Extensions::default().with(extension))),
+    }
+}
+
+/// Decodes the result of [`encode_extended`] or of [`encode_message`].
+pub fn decode_extended<'a, T: Deserialize<'a>, E: Extension + Default>(bytes: &'a [u8]) -> Option<(T, E)> {
+    let (message, extensions): (T, Extensions) = decode_message(bytes)?;
+    Some((message, extensions.get().ok()?.unwrap_or_default()))
 }
 
 /// A cluster, and the client addresses of the members of one partition, the primary first.
@@ -129,10 +147,76 @@ pub struct ControlRecord {
     pub sequence: u64,
     /// Increases with each activation of either side. Of two active sides, the one with the higher generation stays active.
     pub generation: u64,
-    /// The other side.
+    /// The other side. It has no address if a salvage has lost the record.
     pub peer: Location,
     /// The role.
     pub role: Role,
+}
+
+/// The point at which a side has started to serve clients.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ActivationPoint {
+    /// Precedes its first write in its own log.
+    pub cursor: LogCursor,
+    /// The generation at that point. A later promotion raises only that of the record.
+    pub generation: u64,
+}
+
+/// What a server keeps of the earlier records of a partition. It is stored as an extension of the current one.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ControlHistory {
+    /// The start of the writes that only this side may have.
+    pub activation: Option<ActivationPoint>,
+    /// The last record for each cluster that was replaced as the peer while this side was active. The newest is the first.
+    pub former_records: Vec<ControlRecord>,
+}
+
+impl Extension for ControlHistory {
+    const TAG: &'static str = "control-history";
+}
+
+impl ControlHistory {
+    /// The limit of [`Self::former_records`].
+    const MAX_FORMER_RECORD_COUNT: usize = 8;
+
+    /// Records that `new` replaces `old` in the entry after `cursor`.
+    pub fn record_change(&mut self, old: Option<&ControlRecord>, new: &ControlRecord, cursor: LogCursor) {
+        let Some(old) = old else { return };
+        let create_point = |cursor, generation| Some(ActivationPoint { cursor, generation });
+        self.activation = match (&old.role, &new.role) {
+            (_, role) if !role.is_source() && *role != Role::Superseded => None,
+            // Release 0.4.0 stores no history.
+            (&Role::Active(Activation::Switchover(cursor)), _) => {
+                self.activation.or(create_point(cursor, old.generation))
+            }
+            // The other side still lacks the writes that preceded the supersession.
+            (Role::Superseded, Role::Active(_)) => {
+                self.activation.and_then(|point| create_point(point.cursor, new.generation))
+            }
+            (role, Role::Active(_)) if !matches!(role, Role::Active(_)) => {
+                create_point(cursor, new.generation)
+            }
+            _ => self.activation,
+        };
+        self.former_records.retain(|record| record.peer.cluster != new.peer.cluster);
+        if old.peer.cluster != new.peer.cluster && matches!(old.role, Role::Active(_)) {
+            self.former_records.insert(0, old.clone());
+            self.former_records.truncate(Self::MAX_FORMER_RECORD_COUNT);
+        }
+    }
+}
+
+/// The extension of a [`TransferReply`]. A server of release 0.4.0 sends none.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TransferDetails {
+    /// The history of the record.
+    pub history: ControlHistory,
+    /// A member has a full disk, so the partition takes no data.
+    pub has_full_disk: bool,
+}
+
+impl Extension for TransferDetails {
+    const TAG: &'static str = "transfer-details";
 }
 
 /// What an inactive partition tells a client, within the text of a retryable error.
@@ -207,7 +291,7 @@ pub enum TransferRequest<'a> {
     ReadLog {
         /// The start.
         cursor: LogCursor,
-        /// The batch ends with the write that reaches this size.
+        /// The batch ends with the write that reaches this size. With 0, the server only checks that its log continues `cursor`.
         max_bytes: u32,
     },
     /// Keeps a part of a payload in the primary's memory, until the next write.
@@ -247,6 +331,9 @@ pub struct TransferStatus {
     pub wall_time: WallTime,
     /// The cluster retains its log.
     pub has_retention: bool,
+    /// Is encoded as the extension of the reply.
+    #[serde(skip)]
+    pub details: TransferDetails,
 }
 
 /// What a request has read.

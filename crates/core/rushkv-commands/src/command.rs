@@ -186,7 +186,11 @@ impl<'a> Command<'a> {
                 matches!((self.spec.name, inner.name), ("rkv.once", "rkv.ifversion"))
             }
             // The server would replace each `$`, so a retry would be a different command.
-            _ => inner.is_executable() && command.list_unresolved_streams().is_empty(),
+            _ => {
+                inner.is_executable()
+                    && !command.needs_admin_role()
+                    && command.list_unresolved_streams().is_empty()
+            }
         };
         if !is_allowed {
             return Err(format!("ERR '{}' cannot run inside '{}'", inner.name, self.spec.name).into());

@@ -39,6 +39,7 @@ mod pop_receipts;
 mod pop_records;
 pub mod publications;
 mod random_key;
+pub mod recovery;
 mod scan;
 mod scripting;
 mod spec;
@@ -66,7 +67,6 @@ pub use glob::{match_glob, match_glob_until};
 pub use handlers::blocking::{BlockingCondition, BlockingMode};
 pub use handlers::dump::check_value_sizes;
 pub use handlers::streams::reads::read_last_stream_id;
-pub use handlers::versions::VERSION_OFFSET_KEY;
 pub use hash_repair::{FIELD_DEADLINES_START, HashAudit, HashRepair};
 pub use item_return::{ItemReturn, Pop, PopSource};
 pub use key_changes::KeyChanges;
@@ -77,6 +77,7 @@ pub use once::{ONCE_RETENTION_MS, build_session_name};
 pub use owned_request::{OwnedRequest, SharedBuffer};
 pub use pop_receipts::{RECEIPT_INDEX_KEY, ReceiptId, encode_pop_with_receipt, list_open_receipts};
 pub use random_key::{RANDOM_KEY_PAGE_SIZE, RandomKeySearch};
+pub use recovery::VERSION_OFFSET_KEY;
 pub use scan::ScanOptions;
 pub use scripting::{
     MAX_SCRIPT_INSTRUCTIONS, MAX_SCRIPT_MEMORY_BYTES, NO_SCRIPT_ERROR, ScriptAccess, ScriptEngine,

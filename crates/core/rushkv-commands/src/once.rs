@@ -25,8 +25,9 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::command::{Command, resolve_command};
 use crate::context::Context;
-use crate::error::{CORRUPT_DATA, CommandError, Failure, Result, quote_argument};
+use crate::error::{CORRUPT_DATA, CommandError, Failure, Result, fail_with, quote_argument};
 use crate::mutation::{Change, MutationBuffer, read_bytes, write_bytes};
+use crate::recovery::LostRecords;
 use crate::scripting::{
     KeyScope, NO_SCRIPT_ERROR, convert_result_to_resp2, get_script_digest, is_key_permitted,
 };
@@ -155,6 +156,7 @@ pub(crate) fn execute_once(context: &mut Context<'_>, arguments: &[&[u8]]) -> Re
         command.get_script_command().is_some() || command.get_keys().iter().any(|&key| key != arguments[1]);
     let (view, now) = (context.view, context.environment.now);
     let record = find_once_record(view, record_key, now);
+    let remaining_ms = LostRecords::find_remaining_time(view, &record_name, now);
     // A guard has the deadline of its record. Both lookups precede the first failure, so that they share a round of loads.
     let guard = match needs_guard || matches!(record, Ok(Some(_))) {
         true => find_once_record(view, guard_key, now)?,
@@ -165,6 +167,13 @@ pub(crate) fn execute_once(context: &mut Context<'_>, arguments: &[&[u8]]) -> Re
         let replies = check_retry(command, key_prefixes, record, guard)
             .map_err(|reason| format!("ERR request id '{}' {reason}", quote_argument(arguments[2])))?;
         return write_stored_reply(context, replies);
+    }
+    if let Some(remaining_ms) = remaining_ms? {
+        return fail_with(format!(
+            "ERR request id '{}' may have been executed before a restore or a salvage, which has lost its record; \
+             such ids are refused for {remaining_ms} ms more",
+            quote_argument(arguments[2])
+        ));
     }
 
     let key_scope = KeyScope::default();

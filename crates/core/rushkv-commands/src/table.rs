@@ -235,7 +235,7 @@ const DEFINITIONS: &[CommandSpec] = &[
     define_server("rkv.link", 2, Access::Read),
     // Versions and exactly-once execution.
     define_read("rkv.version", -2, versions::execute_version),
-    define_write("rkv.advance", 2, versions::execute_advance),
+    define_write("rkv.advance", -2, crate::recovery::execute_advance),
     define_write("rkv.ifversion", -4, versions::execute_ifversion).with_keys(KeyPositions::Wrapper),
     define_write("rkv.once", -4, once::execute_once).with_keys(KeyPositions::Wrapper),
     // Commands without keys that need no connection or server state.

@@ -24,6 +24,7 @@ use crate::compat::superseded_writes::SupersededWrites;
 use crate::compat::undelivered_items::UndeliveredItems;
 
 use crate::executor::commits::UncommittedReplies;
+use crate::executor::forced_recoveries::UncheckedRecoveries;
 use crate::executor::held_reads::HeldReads;
 use crate::executor::request::Origin;
 use crate::executor::waiting::{Wait, WaitingRequests};
@@ -102,6 +103,7 @@ pub struct Server {
     pub(crate) exports: Exports,
     pub(crate) feeds: Feeds,
     pub(crate) uploads: Uploads,
+    pub(crate) unchecked_recoveries: UncheckedRecoveries,
     pub(crate) pubsub: PubSub,
     pub(crate) archiver: Archiver,
     pub(crate) hot_keys: HotKeySampler,
@@ -157,6 +159,7 @@ impl Server {
             exports: Exports::default(),
             feeds: Feeds::default(),
             uploads: Uploads::default(),
+            unchecked_recoveries: UncheckedRecoveries::new(),
             pubsub: PubSub::new(),
             archiver: Archiver::new(settings.archive.clone()),
             hot_keys: HotKeySampler::new(random.fork_stream()),
@@ -341,6 +344,7 @@ impl Server {
                     self.first_promoted_at = self.now;
                 }
                 self.promoted_partitions.insert(partition);
+                self.begin_recovery_check(partition);
                 self.clients.scheduler.record_promotion(self.now);
                 self.announce_role(partition, true);
                 self.lost_watches.handle_promotion(partition, self.now);
@@ -399,6 +403,7 @@ impl Server {
         self.forwarding.demotion_count += 1;
         self.store.demote_partition(partition);
         self.promoted_partitions.remove(&partition);
+        self.unchecked_recoveries.remove(&partition);
         self.announce_role(partition, false);
         self.lost_watches.handle_demotion(partition);
         self.discard_sweep_events(partition);
@@ -418,6 +423,7 @@ impl Server {
                     self.waiting.record_progress(ticket, self.now);
                 }
                 self.resume_receipt_scan(ticket);
+                self.advance_recovery_checks(Some(ticket));
                 self.resume_loaded_request(host, ticket)
             }
             StoreEvent::KeysScanned(ticket, page) => self.finish_key_scan(host, ticket, page),
@@ -604,6 +610,7 @@ impl Node for Server {
         self.arrival_clock.record_readings(self.now, host.read_wall_clock());
         self.replicator.run_timers(host);
         self.process_notifications(host);
+        self.advance_recovery_checks(None);
         let has_due_fragments = self.append_fragments();
         // The request whose fragments are complete logs its last one before any other write runs.
         self.process_notifications(host);
@@ -655,14 +662,13 @@ impl Node for Server {
             || self.clients.has_scheduled()
             || self.clients.has_unflushed_output()
             || self.waiting.has_woken();
-        let client_deadline =
-            self.get_client_deadline().min(self.clients.memory.stall_deadline).min(departure_deadline);
+        let client_deadline = self.get_client_deadline().min(self.clients.memory.stall_deadline);
         let deadline = replication_deadline
             .min(read_deadline)
             .min(store_deadline)
             .min(phase_deadline)
             .min(export_deadline)
-            .min(reader_deadline)
+            .min(reader_deadline.min(departure_deadline))
             .min(watch_deadline)
             .min(forwarding_deadline)
             .min(client_deadline);

@@ -4,9 +4,10 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
 
 use rushkv_resp::{Reply, encode_request, parse_reply};
+use rushkv_types::retention::LogCursor;
 use rushkv_types::standby::{
     ReplicaPosition, Role, TransferData, TransferPayload, TransferReply, TransferRequest, UploadId,
-    decode_message, encode_message, encode_status_request,
+    decode_extended, encode_message, encode_status_request,
 };
 use rushkv_types::{Duration, Instant, PartitionId, Slot, Version, get_slot_range};
 use xxhash_rust::xxh3::xxh3_64;
@@ -23,24 +24,40 @@ const SLOW_CALL_DURATION: Duration = Duration::from_secs(1);
 /// The factor by which [`ReadLimit::max_bytes`] shrinks and grows.
 const READ_LIMIT_FACTOR: u32 = 4;
 
+/// A switchover is cancelled if the standby does not have the whole log this long after the seal.
+const SEAL_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// The copies that an attachment may delete.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Replacement {
+    /// None.
+    None,
+    /// Those that cannot follow, unless they may have writes that the active side has lost.
+    Outdated,
+    /// All that cannot follow.
+    All,
+}
+
 /// What an [`Agent`] does.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Goal {
     /// Seeds and follows, finishes switchovers, and supersedes the former side after a promotion. It never ends.
     Replicate,
-    /// Only reads both statuses once.
+    /// Only reads both statuses once, and checks that the log of the source continues the copy.
     Inspect,
     /// Makes `side` the standby of the other. It does not seed it.
     Attach {
         /// The standby.
         side: Side,
-        /// Deletes the partitions of `side` that cannot follow.
-        replaces_data: bool,
+        /// The partitions of `side` that are deleted.
+        replacement: Replacement,
     },
     /// Makes this side active without a loss.
     Switch(Side),
     /// Makes this side active with the data that it has. It calls no server of the other.
     Promote(Side),
+    /// The same, and a partition that is being seeded becomes active without any key.
+    PromoteIncomplete(Side),
 }
 
 /// The sizes and the pace of an [`Agent`].
@@ -134,6 +151,12 @@ struct Task {
     lag_sample: Option<(Instant, Version)>,
     /// The standby has all writes that were acknowledged before this time.
     replicated_at: Option<Instant>,
+    /// The cursor that the outstanding call only checks.
+    checked_cursor: Option<LogCursor>,
+    /// The sequence of the source's seal, and the time at which this agent first saw it.
+    seal: Option<(u64, Instant)>,
+    /// This agent has stored an active record.
+    has_activated: bool,
     has_passed_check: bool,
     is_finished: bool,
     last_error: Option<String>,
@@ -264,6 +287,12 @@ impl Agent {
         if let Some(side) = self.find_outdated_side(task).filter(|_| !is_waiting) {
             return Ok((side, encode_status_request(task.find_log_end(side.get_other()))));
         }
+        if matches!(self.goal, Goal::Inspect | Goal::Attach { .. })
+            && let Some((side, cursor)) = task.pair.find_unchecked_cursor()
+        {
+            task.checked_cursor = Some(cursor);
+            return Ok((side, encode_message(&TransferRequest::ReadLog { cursor, max_bytes: 0 })));
+        }
         task.last_step_at = now;
         match if is_waiting { Ok(()) } else { self.check_goal(task) } {
             Ok(()) => {}
@@ -281,7 +310,7 @@ impl Agent {
             return Err(retry_at);
         }
         let max_bytes = self.settings.max_read_bytes;
-        match self.choose_step(partition, task).ok_or(retry_at)? {
+        match self.choose_step(partition, task, now).ok_or(retry_at)? {
             Step::Write(write) => {
                 let request = (write.side, self.encode_write(&write, 0));
                 task.write = Some((write, 0));
@@ -320,7 +349,7 @@ impl Agent {
                 || self.goal == Goal::Replicate
                     && task.last_step_at - task.status_times[side as usize] >= STATUS_LIFETIME
         };
-        let is_used = |&side: &Side| self.goal != Goal::Promote(side.get_other());
+        let is_used = |&side: &Side| !matches!(self.goal, Goal::Promote(promoted) | Goal::PromoteIncomplete(promoted) if promoted != side);
         Side::ALL
             .into_iter()
             .filter(is_used)
@@ -334,32 +363,48 @@ impl Agent {
         task.is_finished = match self.goal {
             Goal::Replicate => return Ok(()),
             Goal::Inspect => true,
-            Goal::Attach { side, replaces_data } => task.pair.attach_side(side, replaces_data)?.is_none(),
-            Goal::Promote(side) => {
-                task.pair.check_promotion(side)?;
-                task.pair.promote_side(side).is_none()
+            Goal::Attach { side, replacement } => task.pair.attach_side(side, replacement)?.is_none(),
+            Goal::Promote(side) | Goal::PromoteIncomplete(side) => {
+                task.pair.check_promotion(side, self.goal == Goal::PromoteIncomplete(side))?;
+                task.has_activated
             }
-            Goal::Switch(side) if state == PairState::Following => task.pair.find_source() == Some(side),
-            Goal::Switch(_) if state == PairState::Switching => false,
+            Goal::Switch(side) if state == PairState::Following => {
+                let is_active = task.pair.find_source() == Some(side);
+                if !is_active && task.pair.get_status(side).is_some_and(|status| status.details.has_full_disk)
+                {
+                    return Err("has a member with a full disk on the standby".to_owned());
+                }
+                is_active
+            }
+            // The next steps cancel the seal for a stranded copy.
+            Goal::Switch(_)
+                if state == PairState::Switching
+                    || task.find_seal().is_some() && task.pair.find_gap().is_some() =>
+            {
+                false
+            }
             Goal::Switch(_) => return Err(format!("is {}, not following", state.get_name())),
         };
         self.unchecked_count -= usize::from(!std::mem::replace(&mut task.has_passed_check, true));
         Ok(())
     }
 
-    fn choose_step(&mut self, partition: PartitionId, task: &mut Task) -> Option<Step> {
+    fn choose_step(&mut self, partition: PartitionId, task: &mut Task, now: Instant) -> Option<Step> {
+        let is_overdue = task.update_seal(now);
         match self.goal {
             Goal::Inspect => None,
-            Goal::Attach { side, replaces_data } => {
-                task.pair.attach_side(side, replaces_data).ok()?.map(Step::from)
+            Goal::Attach { side, replacement } => {
+                task.pair.attach_side(side, replacement).ok()?.map(Step::from)
             }
-            Goal::Promote(side) => task.pair.promote_side(side).map(Step::from),
+            Goal::Promote(side) | Goal::PromoteIncomplete(side) => {
+                task.pair.promote_side(side).map(Step::from)
+            }
             Goal::Switch(side) => {
                 self.admitted_partitions.insert(partition);
                 task.next_read_at = Instant::ZERO;
                 // The pause lasts until the standby has the backlog, so the seal waits for the end of the log.
                 let seal = task.pair.seal_source(side).filter(|_| std::mem::take(&mut task.has_read_end));
-                seal.map(Step::from).or_else(|| task.pair.choose_step(false))
+                seal.map(Step::from).or_else(|| task.pair.choose_step(false, is_overdue))
             }
             Goal::Replicate => {
                 if task.pair.get_state() != PairState::Seeding {
@@ -367,7 +412,7 @@ impl Agent {
                 } else if self.admitted_partitions.len() < self.settings.max_seeding_count {
                     self.admitted_partitions.insert(partition);
                 }
-                task.pair.choose_step(self.admitted_partitions.contains(&partition))
+                task.pair.choose_step(self.admitted_partitions.contains(&partition), is_overdue)
             }
         }
     }
@@ -403,7 +448,7 @@ impl Agent {
         let (settings, part_bytes) = (self.settings, self.get_part_bytes());
         let task = self.tasks.get_mut(&partition).expect("a call has a task");
         let (side, sent_at) = task.call.take().expect("a reply has a call");
-        let write = task.write.take();
+        let (write, checked_cursor) = (task.write.take(), task.checked_cursor.take());
         task.status_times[side as usize] = now;
         let TransferReply { status, data } = match reply.and_then(decode_reply) {
             Ok(reply) => reply,
@@ -428,10 +473,14 @@ impl Agent {
                     task.write = Some((write, offset + part_bytes));
                 } else if record == Some(&write.record) {
                     task.read_limit.record_write(now - sent_at);
+                    task.has_activated |= matches!(write.record.role, Role::Active(_));
                     (self.copied_bytes, task.last_error) = (self.copied_bytes + payload_bytes as u64, None);
                 } else {
                     task.forget_other_status(side);
                 }
+            }
+            None if let Some(cursor) = checked_cursor => {
+                task.pair.1 = Some((cursor, if let TransferData::Gap(gap) = data { Some(gap) } else { None }))
             }
             None => task.handle_data(side, sent_at, data, settings),
         }
@@ -440,6 +489,19 @@ impl Agent {
 }
 
 impl Task {
+    /// Returns the sequence of the source's record, if that is a seal.
+    fn find_seal(&self) -> Option<u64> {
+        let record = self.pair.find_record(self.pair.find_source()?)?;
+        (record.role == Role::Sealed).then_some(record.sequence)
+    }
+
+    /// Notes the seal of the source, and returns whether it has lasted for [`SEAL_TIMEOUT`].
+    fn update_seal(&mut self, now: Instant) -> bool {
+        let Some(sequence) = self.find_seal() else { return false };
+        let seal = self.seal.filter(|seal| seal.0 == sequence).unwrap_or((sequence, now));
+        now - self.seal.insert(seal).1 >= SEAL_TIMEOUT
+    }
+
     /// Returns the end of the log of `side` and the time of that status, if `side` is the active one.
     fn find_log_end(&self, side: Side) -> Option<ReplicaPosition> {
         let status = self.pair.get_status(side).filter(|_| self.pair.get_state() == PairState::Following)?;
@@ -499,7 +561,11 @@ impl Task {
 fn decode_reply(bytes: &[u8]) -> Result<TransferReply, String> {
     match parse_reply(bytes).ok().flatten().map(|(reply, _)| reply) {
         Some(Reply::Error(message)) => Err(String::from_utf8_lossy(&message).into_owned()),
-        reply => (reply.as_ref().and_then(Reply::as_bytes).and_then(decode_message))
+        reply => (reply.as_ref().and_then(Reply::as_bytes).and_then(decode_extended))
+            .map(|(mut reply, details): (TransferReply, _)| {
+                reply.status.details = details;
+                reply
+            })
             .ok_or_else(|| "the reply is no transfer reply of this release".to_owned()),
     }
 }

@@ -11,15 +11,20 @@
 //! | Replication | | `Following` |
 //! | Switchover | `Sealed` | `Drained` once it has the whole log, then `Active` |
 //! | | `Following` from the cursor in that activation | |
+//! | Its cancellation | | `Following` in a later generation |
+//! | | `Active` in that generation | |
 //! | Promotion | | `Active` |
 //! | | `Superseded`, once it is reachable | |
 //!
-//! Without a promotion, at most one side is active: only `Drained` becomes `Active`, and only a promotion undoes a seal.
+//! Without a promotion, at most one side is active: only `Drained` becomes `Active`, and a seal is undone only once the
+//! other side can no longer become `Drained`.
 //! `journal/standby.md` has the alternatives.
 
 mod agent;
 mod pair;
 mod steps;
+#[cfg(test)]
+mod tests;
 
-pub use agent::{Agent, AgentSettings, Goal, TransferCall};
+pub use agent::{Agent, AgentSettings, Goal, Replacement, TransferCall};
 pub use pair::{PairState, PairStatus, Side};

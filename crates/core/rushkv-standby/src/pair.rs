@@ -1,6 +1,7 @@
 //! What an agent knows about both sides of one partition.
 
-use rushkv_types::standby::{Activation, ControlRecord, Role, TransferStatus};
+use rushkv_types::retention::{LogCursor, LogGap};
+use rushkv_types::standby::{Activation, ControlRecord, ReplicaPosition, Role, TransferStatus};
 
 /// One of the two clusters of an agent. They are symmetric.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -61,9 +62,9 @@ impl PairState {
     }
 }
 
-/// The latest statuses of both sides. They were read at different times.
+/// The latest statuses of both sides, which were read at different times, and the latest check of a cursor in the source's log.
 #[derive(Clone, Debug, Default)]
-pub struct PairStatus(pub(crate) [Option<TransferStatus>; 2]);
+pub struct PairStatus(pub(crate) [Option<TransferStatus>; 2], pub(crate) Option<(LogCursor, Option<LogGap>)>);
 
 impl PairStatus {
     /// Returns the status of `side`, unless its last call has failed.
@@ -71,10 +72,69 @@ impl PairStatus {
         self.0[side as usize].as_ref()
     }
 
-    /// Returns the record of `side`, if it names the other side.
+    /// Returns the record of `side` that names the other side.
+    ///
+    /// If `side` has another peer now, its former record still counts against an earlier activation of the other side. That record
+    /// is always the source, so no step replaces it.
     pub(crate) fn find_record(&self, side: Side) -> Option<&ControlRecord> {
-        let other_cluster = self.get_status(side.get_other())?.location.cluster;
-        self.get_status(side)?.record.as_ref().filter(|record| record.peer.cluster == other_cluster)
+        let (status, other) = (self.get_status(side)?, self.get_status(side.get_other())?);
+        let names_other = |record: &&ControlRecord| record.peer.cluster == other.location.cluster;
+        status.record.as_ref().filter(names_other).or_else(|| {
+            let former = status.details.history.former_records.iter().find(names_other)?;
+            let other =
+                other.record.as_ref().filter(|other| other.peer.cluster == status.location.cluster)?;
+            let is_outranked = other.role.is_source() && other.generation < former.generation;
+            (is_outranked || other.role == Role::Superseded).then_some(former)
+        })
+    }
+
+    /// Returns the source, and the position of the other side if that has a complete copy.
+    fn find_copy(&self) -> Option<(Side, &Role, ReplicaPosition)> {
+        let source = self.find_source()?;
+        let role = &self.find_record(source.get_other())?.role;
+        Some((source, role, role.get_position()?))
+    }
+
+    /// Returns the source and the cursor of the copy, unless it is known whether the source's log continues that cursor.
+    pub(crate) fn find_unchecked_cursor(&self) -> Option<(Side, LogCursor)> {
+        let (source, role, ReplicaPosition { cursor, .. }) = self.find_copy()?;
+        let is_checked = self.1.is_some_and(|(checked_cursor, _)| checked_cursor == cursor);
+        (matches!(role, Role::Following(_)) && !is_checked).then_some((source, cursor))
+    }
+
+    /// Returns why the copy is [`PairState::Stranded`].
+    pub fn find_gap(&self) -> Option<LogGap> {
+        match self.find_copy()? {
+            (_, &Role::Stranded(_, gap), _) => Some(gap),
+            (_, _, position) => self.1.filter(|&(cursor, _)| cursor == position.cursor)?.1,
+        }
+    }
+
+    /// Returns the cursor from which a sealed side follows, if the source has become active by that seal.
+    pub(crate) fn find_switchover_cursor(&self) -> Option<LogCursor> {
+        let side = self.find_source()?;
+        let (source, target) = (self.find_record(side)?, self.find_record(side.get_other())?);
+        let activation = self.get_status(side)?.details.history.activation;
+        let generation = activation.map_or(source.generation, |point| point.generation);
+        match (&source.role, &target.role) {
+            (&Role::Active(Activation::Switchover(cursor)), Role::Sealed)
+                if generation == target.generation + 1 =>
+            {
+                Some(cursor)
+            }
+            _ => None,
+        }
+    }
+
+    /// Returns the point in the log of the superseded `side` after which the other side lacks its writes, if it is known.
+    pub fn find_lost_position(&self, side: Side) -> Option<ReplicaPosition> {
+        match self.find_record(side.get_other())?.role {
+            Role::Active(Activation::Promotion(Some(position))) => Some(position),
+            _ => Some(ReplicaPosition {
+                cursor: self.get_status(side)?.details.history.activation?.cursor,
+                time: 0,
+            }),
+        }
     }
 
     /// Returns the side whose data counts: of those that are active or sealed, the one with the higher generation.
@@ -104,16 +164,12 @@ impl PairStatus {
             return PairState::Unpaired;
         };
         match (&source.role, &target.role) {
-            (_, Role::Stranded(..)) => PairState::Stranded,
+            _ if self.find_gap().is_some() => PairState::Stranded,
             (_, Role::Superseded) => PairState::Superseded,
             (_, role) if role.is_seeding() => PairState::Seeding,
             (Role::Active(_), Role::Following(_)) => PairState::Following,
             (_, Role::Following(_) | Role::Drained(_)) => PairState::Switching,
-            (Role::Active(Activation::Switchover(_)), Role::Sealed)
-                if source.generation == target.generation + 1 =>
-            {
-                PairState::Switching
-            }
+            _ if self.find_switchover_cursor().is_some() => PairState::Switching,
             _ => PairState::Conflicting,
         }
     }

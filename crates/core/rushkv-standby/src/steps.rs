@@ -1,10 +1,13 @@
 //! The rules that give the next record of a side. Each must be safe although the statuses may be outdated: only the record that a
 //! write replaces is known to be current.
 
-use rushkv_types::retention::LogCursor;
+use rushkv_types::retention::{LogCursor, LogGap};
 use rushkv_types::standby::{Activation, ControlRecord, ReplicaPosition, Role, TransferData, TransferStatus};
 
-use crate::{PairState, PairStatus, Side};
+use crate::{PairState, PairStatus, Replacement, Side};
+
+/// A cancellation outranks the next generation, to which the sealed side has referred its clients.
+const CANCELLATION_GENERATIONS: u64 = 2;
 
 /// The replacement of the record of one side.
 pub(crate) struct Write {
@@ -44,8 +47,9 @@ impl PairStatus {
         })
     }
 
-    /// Returns the step that needs no decision of an operator, if there is one. A copy starts only if `may_seed`.
-    pub(crate) fn choose_step(&self, may_seed: bool) -> Option<Step> {
+    /// Returns the step that needs no decision of an operator, if there is one. A copy starts only if `may_seed`. A switchover is
+    /// cancelled if it `is_overdue` or cannot end.
+    pub(crate) fn choose_step(&self, may_seed: bool, is_overdue: bool) -> Option<Step> {
         let (source_side, side) = self.find_source().map(|side| (side, side.get_other()))?;
         let (source, status) = (self.find_record(source_side)?, self.get_status(side)?);
         let write = |generation, role| self.build_write(side, generation, role).map(Step::from);
@@ -55,13 +59,24 @@ impl PairStatus {
             return write(source.generation, role).filter(|_| status.record.is_none());
         };
         match (&target.role, &source.role) {
-            (Role::Sealed, &Role::Active(Activation::Switchover(cursor)))
-                if source.generation == target.generation + 1 =>
-            {
+            _ if let Some(cursor) = self.find_switchover_cursor() => {
                 let time = self.get_status(source_side)?.wall_time;
                 write(source.generation, Role::Following(ReplicaPosition { cursor, time }))
             }
             (Role::Active(_) | Role::Sealed, _) => write(source.generation, Role::Superseded),
+            // A copy that is ahead of the seal's generation never becomes `Drained` by that seal.
+            (Role::Following(_) | Role::Stranded(..), Role::Sealed)
+                if target.generation == source.generation + CANCELLATION_GENERATIONS =>
+            {
+                self.build_write(source_side, target.generation, Role::Active(Activation::Attachment))
+                    .map(Step::from)
+            }
+            (role @ (Role::Following(_) | Role::Stranded(..)), Role::Sealed)
+                if target.generation <= source.generation
+                    && (is_overdue || status.details.has_full_disk || matches!(role, Role::Stranded(..))) =>
+            {
+                write(source.generation + CANCELLATION_GENERATIONS, role.clone())
+            }
             (Role::Superseded | Role::Stranded(..), _) => None,
             (Role::Empty | Role::Copying { .. }, _) if !may_seed => None,
             (Role::Empty, _) => {
@@ -129,30 +144,40 @@ impl PairStatus {
         self.build_write(source_side, generation, Role::Sealed).filter(|_| is_followed)
     }
 
-    /// Returns the forced activation of `side`, unless it is active.
+    /// Returns the next write of the forced activation of `side`. It first deletes an incomplete copy.
     pub(crate) fn promote_side(&self, side: Side) -> Option<Write> {
         let TransferStatus { record, wall_time, .. } = self.get_status(side)?;
-        let record = record
-            .as_ref()
-            .filter(|record| !record.role.is_seeding() && !matches!(record.role, Role::Active(_)))?;
-        // It outranks a switchover that the other side may finish, and by its time an earlier promotion of that side.
-        let generation = (record.generation + 2).max(*wall_time);
-        self.build_write(side, generation, Role::Active(Activation::Promotion(record.role.get_position())))
+        let record = record.as_ref()?;
+        let activation = match record.role {
+            Role::Copying { .. } | Role::CatchingUp(_) => {
+                return self.build_write(side, record.generation, Role::Empty);
+            }
+            // The other side may have been promoted since this one has become active.
+            Role::Active(activation) => activation,
+            _ => Activation::Promotion(record.role.get_position()),
+        };
+        // It outranks a switchover that the other side may finish or cancel, and by its time an earlier promotion of that side.
+        let generation = (record.generation + CANCELLATION_GENERATIONS + 1).max(*wall_time);
+        self.build_write(side, generation, Role::Active(activation))
     }
 
-    /// Returns why `side` cannot be promoted.
-    pub(crate) fn check_promotion(&self, side: Side) -> Result<(), &'static str> {
+    /// Returns why `side` cannot be promoted. An incomplete copy can only if `discards_seeding`.
+    pub(crate) fn check_promotion(&self, side: Side, discards_seeding: bool) -> Result<(), &'static str> {
         match self.get_status(side).map(|status| &status.record) {
             Some(None) => Err("has never been attached"),
-            Some(Some(record)) if record.role.is_seeding() => {
-                Err("is still being seeded, so its data is incomplete")
-            }
+            Some(Some(record)) if record.role.is_seeding() && !discards_seeding => Err(
+                "is still being seeded, so its data is incomplete; --discard-seeding activates it without any key",
+            ),
             _ => Ok(()),
         }
     }
 
-    /// Returns the next write that makes `side` the standby. It deletes data only if `replaces_data`.
-    pub(crate) fn attach_side(&self, side: Side, replaces_data: bool) -> Result<Option<Write>, &'static str> {
+    /// Returns the next write that makes `side` the standby. It deletes only what `replacement` permits.
+    pub(crate) fn attach_side(
+        &self,
+        side: Side,
+        replacement: Replacement,
+    ) -> Result<Option<Write>, &'static str> {
         let source_side = side.get_other();
         let (Some(source), Some(target)) = (self.get_status(source_side), self.get_status(side)) else {
             return Ok(None);
@@ -182,7 +207,15 @@ impl PairStatus {
             Some(record) if matches!(record.role, Role::Active(_)) && self.find_record(side).is_none() => {
                 return Err("is active on the standby, with another peer");
             }
-            Some(_) if !replaces_data => return Err("has data on the standby that only --replace deletes"),
+            Some(_) if replacement == Replacement::None => {
+                return Err("has data on the standby that only --replace deletes");
+            }
+            Some(_) if replacement != Replacement::All && self.find_gap() == Some(LogGap::Diverged) => {
+                return Err(
+                    "has a copy that may be the only one with the writes that the active side has lost; promote it, \
+                     or add --accept-data-loss",
+                );
+            }
             _ => {}
         }
         let get_generation =

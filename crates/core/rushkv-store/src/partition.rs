@@ -143,6 +143,8 @@ pub(crate) struct Partition {
     is_exclusive_pending: bool,
     /// The first fragments of a write are being logged. Later writes wait for it.
     pub is_fragmenting: bool,
+    /// Writes wait for [`crate::Store::record_forced_recovery`].
+    pub has_unchecked_recovery: bool,
     pub waiters: BTreeMap<Ticket, Waiter>,
     /// The requests that wait for [`Self::is_writable`].
     pub blocked_tickets: Vec<Ticket>,
@@ -179,6 +181,7 @@ impl Partition {
             pending_state: PartitionState { mode: Mode::Unknown, ..PartitionState::default() },
             is_exclusive_pending: false,
             is_fragmenting: false,
+            has_unchecked_recovery: false,
             waiters: BTreeMap::new(),
             blocked_tickets: Vec::new(),
             blocked_read_tickets: Vec::new(),
@@ -208,7 +211,7 @@ impl Partition {
     /// Returns whether a request that sees pending writes can run.
     #[inline]
     pub fn is_writable(&self) -> bool {
-        self.is_open && !self.is_exclusive_pending && !self.is_fragmenting
+        self.is_open && !self.is_exclusive_pending && !self.is_fragmenting && !self.has_unchecked_recovery
     }
 
     pub fn get_horizon(&self) -> Horizon {

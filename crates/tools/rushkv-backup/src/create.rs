@@ -59,10 +59,21 @@ pub async fn create_backup(
         }
         bail!("the transfer was interrupted {MAX_ATTEMPT_COUNT} times")
     })?;
+    let key_versions = Workers::new("reading versions", partition_count, &options.limits).map_partitions(
+        create_source,
+        async |source, partition| match source
+            .execute_on_primary(&["RKV.EXPORT", "KEY-VERSION", &partition.to_string()])
+            .await
+        {
+            Err(error) if is_rejected_by_earlier_release(&error) => Ok(None),
+            reply => Ok(Some(Version(decode_unsigned(&reply?)?))),
+        },
+    )?;
     let manifest = Manifest {
         format_version: FORMAT_VERSION,
         cluster: status.cluster,
         started_at_ms,
+        max_key_version: key_versions.into_iter().collect::<Option<Vec<_>>>().into_iter().flatten().max(),
         partition_count,
         partitions,
     };
@@ -230,6 +241,11 @@ impl Source {
         }
         Ok(reply.map_err(Into::into).and_then(|reply| decode_chunk(&reply, chunk_index)))
     }
+}
+
+/// Returns whether `error` is the reply of a server that lacks a subcommand or an argument.
+pub(super) fn is_rejected_by_earlier_release(error: &anyhow::Error) -> bool {
+    ["unknown subcommand", "wrong number of arguments"].iter().any(|text| error.to_string().contains(text))
 }
 
 fn is_retryable_message(message: &[u8]) -> bool {

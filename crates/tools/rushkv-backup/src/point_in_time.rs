@@ -25,7 +25,7 @@ use super::create::RETRY_TIMEOUT;
 use super::format::{create_parser, parse_command};
 use super::lease::Lease;
 use super::rebuilder::{History, OpenEngine, Rebuilder};
-use super::restore::{Batch, advance_versions};
+use super::restore::{Batch, SourceHistory, advance_versions};
 use super::restore_runs::{FixedResult, PROGRESS_KEY, RUNS_KEY, Run, is_reserved_key};
 use super::workers::Workers;
 
@@ -303,7 +303,9 @@ impl Restore<'_> {
         }
         let work = self.plan_work(run).await?;
         if !self.is_target_the_source {
-            advance_versions(&self.client, self.target_partition_count).await?;
+            let may_be_retried = self.source.selection == KeySelection::All;
+            let source = SourceHistory { time: work.result.time_ms, version: None, may_be_retried };
+            advance_versions(&self.client, self.target_partition_count, source).await?;
         }
         run.fix_result(lease, work.result.clone()).await?;
         Ok(work)

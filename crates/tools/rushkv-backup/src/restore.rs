@@ -9,10 +9,10 @@ use rushkv_client::{Client, Request};
 use rushkv_proxy::Keyspace;
 use rushkv_resp::Reply;
 use rushkv_resp::limits::MAX_REQUEST_BYTES;
-use rushkv_types::{FeatureVersion, Slot, compute_slot, get_partition};
+use rushkv_types::{FeatureVersion, Slot, Version, WallTime, compute_slot, get_partition};
 use tokio::task::JoinSet;
 
-use super::create::RETRY_TIMEOUT;
+use super::create::{RETRY_TIMEOUT, is_rejected_by_earlier_release};
 use super::format::{Manifest, visit_commands};
 use super::replay::{CommandAdapter, is_error_harmless};
 use super::workers::Workers;
@@ -68,7 +68,12 @@ pub async fn restore_backup(
     // The first check fails early, and the second covers the time that reading the files takes.
     require_empty_cluster(client, 0).await?;
     check_files(options, &manifest).context("nothing was restored")?;
-    advance_versions(client, status.partitions.len() as u32).await.context("nothing was restored")?;
+    let source = SourceHistory {
+        time: manifest.started_at_ms,
+        version: manifest.max_key_version,
+        may_be_retried: true,
+    };
+    advance_versions(client, status.partitions.len() as u32, source).await.context("nothing was restored")?;
     lock_empty_cluster(client).await?;
 
     let (workers, config) =
@@ -88,8 +93,23 @@ pub async fn restore_backup(
     print_summary("restored", &options.directory, &manifest, is_json)
 }
 
-/// Moves the versions of all partitions beyond any that a client can hold from the source cluster.
-pub(super) async fn advance_versions(client: &AdminClient, partition_count: u32) -> anyhow::Result<()> {
+/// The end of the history that a restore continues.
+#[derive(Clone, Copy)]
+pub(super) struct SourceHistory {
+    pub time: WallTime,
+    /// The highest version of a key, if it is recorded.
+    pub version: Option<Version>,
+    /// The target replaces the source, so clients may repeat their `RKV.ONCE` requests there.
+    pub may_be_retried: bool,
+}
+
+/// Moves the versions of all partitions beyond any that a client can hold from `source`. See [`rushkv_commands::recovery`].
+pub(super) async fn advance_versions(
+    client: &AdminClient,
+    partition_count: u32,
+    source: SourceHistory,
+) -> anyhow::Result<()> {
+    let version = source.version.map_or(source.time.saturating_mul(1000), |version| version.0);
     let mut partition_keys = BTreeMap::new();
     for key in (0u64..).map(|index| index.to_string()) {
         partition_keys.insert(get_partition(compute_slot(key.as_bytes()), partition_count), key);
@@ -100,7 +120,18 @@ pub(super) async fn advance_versions(client: &AdminClient, partition_count: u32)
     let (client, mut calls) = (Client::new(client.get_config().clone()), JoinSet::new());
     for key in partition_keys.into_values() {
         let client = client.clone();
-        calls.spawn(async move { client.execute_command(&["RKV.ADVANCE", &key]).await.map(drop) });
+        calls.spawn(async move {
+            let (version, time) = (version.to_string(), source.time.to_string());
+            let mut arguments = vec!["RKV.ADVANCE", &key, &version, &time];
+            arguments.extend(source.may_be_retried.then_some("LOSTRECORDS"));
+            match client.execute_command(&arguments).await.map_err(anyhow::Error::from) {
+                Err(error) if is_rejected_by_earlier_release(&error) => {
+                    Ok(client.execute_command(&arguments[..2]).await?)
+                }
+                result => result,
+            }
+            .map(drop)
+        });
     }
     calls.join_all().await.into_iter().collect::<Result<(), _>>().context("cannot advance the versions")
 }

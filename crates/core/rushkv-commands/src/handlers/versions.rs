@@ -7,11 +7,7 @@ use crate::command::resolve_command;
 use crate::context::Context;
 use crate::error::{NOT_AN_INTEGER, Result, SYNTAX_ERROR, fail_with};
 use crate::execute::Watch;
-use crate::mutation::Change;
-use crate::view::{Header, Key, Keyspace, ObjectType};
-
-/// A write of this key makes the version in its header the partition's version offset. The key itself expires at once.
-pub const VERSION_OFFSET_KEY: Key<'static> = Key { keyspace: Keyspace::Hidden, name: b"v" };
+use crate::view::Key;
 
 fn get_key_version(context: &mut Context<'_>, key: &[u8]) -> Result<Version> {
     let version = context.get_header(key)?.map(|header| header.version);
@@ -57,26 +53,4 @@ pub(crate) fn execute_ifversion(context: &mut Context<'_>, arguments: &[&[u8]]) 
         return fail_with(format!("CONFLICT key is at version {version}, expected {expected_version}"));
     }
     context.run_handler(resolve_command(&arguments[3..])?)
-}
-
-/// Lets the versions of the partition continue at the current time in microseconds. No partition of any cluster has reached
-/// that, because none makes a million entries per second. So no later write matches a version from before a restore.
-pub(crate) fn execute_advance(context: &mut Context<'_>, _: &[&[u8]]) -> Result {
-    let environment = context.environment;
-    context.require_feature_version("RKV.ADVANCE")?;
-    let version_offset = Version((environment.now * 1000).saturating_sub(environment.next_version.0));
-    // A version therefore shows whether its write precedes the offset.
-    if version_offset >= environment.get_write_version() {
-        context.view.get_header(VERSION_OFFSET_KEY)?;
-        let header = Header {
-            object_type: ObjectType::String,
-            expires_at: Some(environment.now),
-            version: version_offset,
-            member_count: 0,
-            value: &[],
-        };
-        context.mutations.push_change(VERSION_OFFSET_KEY, Change::PutHeader(header));
-    }
-    context.reply.write_ok();
-    Ok(())
 }

@@ -176,6 +176,7 @@ pub(crate) fn run_export(server: &mut Server, call: &mut Invocation<'_>) -> Comm
     };
     let (partition, operation) = match (&*call.get_subcommand(), &call.arguments[2..]) {
         ("version", [partition]) => (partition, Operation::GetCommitVersion),
+        ("key-version", [partition]) => (partition, Operation::GetWatchVersion),
         ("open", [partition, version]) => {
             (partition, Operation::OpenExport(Version(parse_unsigned(version)?)))
         }
@@ -210,6 +211,7 @@ pub(crate) fn run_export(server: &mut Server, call: &mut Invocation<'_>) -> Comm
         _ => {
             return Err(call.create_subcommand_error(&[
                 "discard-superseded",
+                "key-version",
                 "open",
                 "open-details",
                 "open-superseded",

@@ -6,6 +6,7 @@ pub(crate) mod broadcasts;
 pub(crate) mod commits;
 mod doubtful_time;
 pub(crate) mod execution;
+pub(crate) mod forced_recoveries;
 pub(crate) mod held_reads;
 pub(crate) mod request;
 pub(crate) mod tasks;

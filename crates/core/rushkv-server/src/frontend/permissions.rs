@@ -79,7 +79,7 @@ impl Server {
             return Ok(());
         }
         let role = match command.spec {
-            spec if spec.is_admin() => UserRole::Admin,
+            _ if command.needs_admin_role() => UserRole::Admin,
             spec if spec.is_write() => UserRole::ReadWrite,
             _ => UserRole::ReadOnly,
         };

@@ -11,8 +11,9 @@ use rushkv_store::{Call, LogBatch, Mode, Outcome, read_transfer_page};
 use rushkv_types::driver::{Host, JobLane};
 use rushkv_types::retention::{LogCursor, LogGap};
 use rushkv_types::standby::{
-    ControlRecord, Location, Referral, ReplicaPosition, Role, TransferData, TransferPayload, TransferReply,
-    TransferRequest, TransferStatus, UploadId, decode_log_end, decode_message, encode_message,
+    ControlHistory, ControlRecord, Location, Referral, ReplicaPosition, Role, TransferData, TransferDetails,
+    TransferPayload, TransferReply, TransferRequest, TransferStatus, UploadId, decode_log_end,
+    decode_message, encode_extended,
 };
 use rushkv_types::storage::{Engine, StorageResult};
 use rushkv_types::{Epoch, FeatureVersion, PartitionId, Version};
@@ -65,9 +66,10 @@ pub(crate) struct TransferCompletion {
     reply: StorageResult<Vec<u8>>,
 }
 
-fn encode_reply(status: TransferStatus, data: TransferData) -> Vec<u8> {
-    let mut reply = Vec::new();
-    ReplyWriter::new(&mut reply, Protocol::Resp2).write_bulk(encode_message(&TransferReply { status, data }));
+fn encode_reply(mut status: TransferStatus, data: TransferData) -> Vec<u8> {
+    let (mut reply, details) = (Vec::new(), std::mem::take(&mut status.details));
+    ReplyWriter::new(&mut reply, Protocol::Resp2)
+        .write_bulk(encode_extended(&TransferReply { status, data }, &details));
     reply
 }
 
@@ -135,11 +137,15 @@ impl Server {
             return Some(Wait::Load(self.store.wait_for_mode(call)));
         }
         let record = match self.store.read_control_record(call) {
-            Ok((record, _)) => record.expect("an inactive partition has a record"),
+            Ok((record, ..)) => record.expect("an inactive partition has a record"),
             Err(ticket) => return Some(Wait::Load(ticket)),
         };
         host.count_event("server_request_referred");
-        self.refuse_request(host, header.origin, header.partition, &Referral::from(record).to_string());
+        let cause = match record.peer.addresses.is_empty() {
+            true => "is a salvaged standby".to_owned(),
+            false => Referral::from(record).to_string(),
+        };
+        self.refuse_request(host, header.origin, header.partition, &cause);
         None
     }
 
@@ -164,18 +170,19 @@ impl Server {
             }
             if let Some(fragment) = self.store.finish_control_write(call) {
                 let entry = self.replicator.append_entry(partition, fragment);
-                self.finish_transfer_write(request, record.clone(), entry);
+                // Only a copy takes fragments, and no step of an agent needs its history.
+                self.finish_transfer_write(request, record.clone(), ControlHistory::default(), entry);
                 return None;
             }
         }
-        let (record, key_count) = match self.store.read_control_record(call) {
+        let (record, history, key_count) = match self.store.read_control_record(call) {
             Ok(result) => result,
             Err(ticket) => return Some(Wait::Load(ticket)),
         };
         if !self.replicator.confirm_read(partition, request.header.ready_at) {
             return Some(Wait::Confirmation(partition));
         }
-        let status = TransferStatus { key_count, ..self.build_transfer_status(partition, record) };
+        let status = TransferStatus { key_count, ..self.build_transfer_status(partition, record, history) };
         if matches!(transfer, TransferRequest::ReadStatus)
             && let Some(log_end) = decode_log_end(request.commands[0].arguments[3])
             && let Some(Role::Following(position)) = status.record.as_ref().map(|record| &record.role)
@@ -200,14 +207,21 @@ impl Server {
                 )
             }
             TransferRequest::Write { expected, record, payload } if expected == status.record => {
-                return self.write_transfer(host, request, call, (expected, record), payload);
+                let mut history = status.details.history;
+                history.record_change(expected.as_ref(), &record, status.cursor);
+                return self.write_transfer(host, request, call, (expected, record, history), payload);
             }
             _ => self.send_reply(host, origin, Version::NONE, &encode_reply(status, TransferData::None)),
         }
         None
     }
 
-    fn build_transfer_status(&self, partition: PartitionId, record: Option<ControlRecord>) -> TransferStatus {
+    fn build_transfer_status(
+        &mut self,
+        partition: PartitionId,
+        record: Option<ControlRecord>,
+        history: ControlHistory,
+    ) -> TransferStatus {
         let map = self.replicator.get_map();
         let stores =
             map.partitions[partition].iter_members().filter_map(|member| map.stores.get(&member.store));
@@ -221,6 +235,10 @@ impl Server {
             key_count: 0,
             wall_time: self.replicator.get_wall_time(self.now),
             has_retention: self.replicator.get_retention_policy().is_some_and(|policy| policy.log.is_some()),
+            details: TransferDetails {
+                history,
+                has_full_disk: self.replicator.find_full_member(partition).is_some(),
+            },
         }
     }
 
@@ -229,7 +247,7 @@ impl Server {
         host: &mut dyn Host,
         request: &Request<'_>,
         call: Call,
-        (old_record, record): (Option<ControlRecord>, ControlRecord),
+        (old_record, record, history): (Option<ControlRecord>, ControlRecord, ControlHistory),
         payload: TransferPayload<'_>,
     ) -> Option<Wait> {
         let RequestHeader { origin, partition, .. } = request.header;
@@ -247,10 +265,10 @@ impl Server {
         } else if has_payload && (payload.is_none() || self.store.get_mode(partition) == Mode::Active) {
             "its payload is incomplete, or the partition is active"
         } else {
-            match self.store.write_control_record(call, (old_record.as_ref(), &record), payload) {
+            match self.store.write_control_record(call, (old_record.as_ref(), &record), &history, payload) {
                 Ok(Outcome::Write(payload)) => {
                     let entry = self.replicator.append_entry(partition, payload);
-                    self.finish_transfer_write(request, record, entry);
+                    self.finish_transfer_write(request, record, history, entry);
                     return None;
                 }
                 Ok(Outcome::Waiting(ticket)) => {
@@ -270,6 +288,7 @@ impl Server {
         &mut self,
         request: &Request<'_>,
         record: ControlRecord,
+        history: ControlHistory,
         entry: rushkv_types::EntryId,
     ) {
         let partition = request.header.partition;
@@ -281,7 +300,7 @@ impl Server {
             _ => self.lost_watches.handle_demotion(partition),
         }
         self.wake_blocked_partition(partition);
-        let mut status = self.build_transfer_status(partition, Some(record));
+        let mut status = self.build_transfer_status(partition, Some(record), history);
         status.cursor.entry = entry;
         self.await_commit(
             request,
@@ -333,6 +352,7 @@ impl Server {
         let data = match self.replicator.locate_cursor(partition, cursor) {
             // The primary was confirmed after the request, so no successor has produced the cursor.
             LogProgress::Ahead | LogProgress::Diverged => TransferData::Gap(LogGap::Diverged),
+            LogProgress::UpToDate | LogProgress::Recent(_) if max_bytes == 0 => convert_batch(batch, start),
             LogProgress::UpToDate | LogProgress::Recent(..=MAX_INLINE_BYTES) => {
                 let entries = self.replicator.iter_recent_entries(partition, cursor);
                 let end = entries
@@ -347,8 +367,9 @@ impl Server {
                 let log = self.replicator.open_retained_log(partition, Some(cursor));
                 let log = log.and_then(Result::ok).expect("the cursor belongs to this log");
                 return self.submit_transfer_job(host, header, JobLane::Script, status, move |engine| {
-                    let result =
-                        log.visit_entries(engine, &mut |entry, payload| batch.push_entry(entry, payload))?;
+                    let result = log.visit_entries(engine, &mut |entry, payload| {
+                        Ok(max_bytes > 0 && batch.push_entry(entry, payload)?)
+                    })?;
                     Ok(result.map_or_else(TransferData::Gap, |start| convert_batch(batch, start)))
                 });
             }

@@ -1,9 +1,11 @@
 //! Reads and writes that the server makes on its own behalf.
 
+use rushkv_commands::recovery::record_forced_recovery;
 use rushkv_commands::{Key, Miss, MutationBuffer, View};
-use rushkv_types::{PartitionId, WallTime};
+use rushkv_types::{ClusterId, Epoch, PartitionId, WallTime};
 
-use super::{Store, get_partition};
+use super::{Store, get_partition, get_partition_mut};
+use crate::payload::{Mode, PartitionState};
 use crate::view::{CacheView, ViewLimits};
 use crate::{Call, Ticket};
 
@@ -34,6 +36,35 @@ impl Store {
         }
         let version = call.next_version.expect("an internal write has a version");
         Ok((result, Some(self.stage_mutations(call, version, false))))
+    }
+
+    /// Holds the writes of a promoted partition until [`Self::record_forced_recovery`] succeeds.
+    pub fn await_recovery_check(&mut self, id: PartitionId) {
+        get_partition_mut(&mut self.partitions, id).has_unchecked_recovery = true;
+    }
+
+    /// Returns the payload of [`record_forced_recovery`] if the partition needs one, or the ticket of [`crate::Outcome::Waiting`]. The
+    /// caller must append it at [`Call::next_version`]. An inactive partition needs none, because its activation raises the versions.
+    pub fn record_forced_recovery(
+        &mut self,
+        call: Call,
+        recovery: (ClusterId, Epoch),
+    ) -> Result<Option<&[u8]>, Ticket> {
+        let partition = get_partition_mut(&mut self.partitions, call.partition);
+        if !partition.is_open {
+            return Err(self.block_read(call));
+        }
+        partition.has_unchecked_recovery = false;
+        let PartitionState { time, mode, .. } = partition.pending_state;
+        let environment = call.create_environment(call.wall_time.max(time), partition, 0);
+        let result = self.execute_internal(call, |view, mutations| match mode {
+            Mode::Active => record_forced_recovery(view, &environment, recovery, mutations),
+            _ => Ok(()),
+        });
+        let result = result.map(|((), payload)| payload.is_some());
+        get_partition_mut(&mut self.partitions, call.partition).has_unchecked_recovery = result.is_err();
+        self.unblock_requests(call.partition);
+        Ok(result?.then(|| get_partition(&self.partitions, call.partition).get_last_payload()))
     }
 
     /// Returns whether the partition is open, and its cache does not show that the user key `name` exists at `time`.

@@ -3,8 +3,11 @@
 //! The record is a hidden key. [`Mode`] repeats in the partition state whether it is active, so that requests need no lookup.
 //! Each write of the record is exclusive, so the record that a writable partition shows has committed.
 
+use rushkv_commands::recovery::{KnownHistory, compute_time_offset};
 use rushkv_commands::{Change, Header, Key, Keyspace, MutationBuffer, ObjectType};
-use rushkv_types::standby::{ControlRecord, Role, decode_message, encode_message};
+use rushkv_types::standby::{
+    Activation, ControlHistory, ControlRecord, Role, decode_extended, encode_extended,
+};
 use rushkv_types::{PartitionId, Version, WallTime};
 
 use super::fragmenting::FragmentedWrite;
@@ -47,14 +50,19 @@ impl Store {
         self.block_read(call)
     }
 
-    /// Returns the committed record and number of user keys of a promoted partition, or the ticket of [`Outcome::Waiting`].
-    pub fn read_control_record(&mut self, call: Call) -> Result<(Option<ControlRecord>, u64), Ticket> {
-        let (record, _) = self.execute_internal(call, |view, _| {
+    /// Returns the committed record, its history and the number of user keys of a promoted partition, or the ticket of
+    /// [`Outcome::Waiting`].
+    pub fn read_control_record(
+        &mut self,
+        call: Call,
+    ) -> Result<(Option<ControlRecord>, ControlHistory, u64), Ticket> {
+        let ((record, history), _) = self.execute_internal(call, |view, _| {
             let decode_record =
-                |header: Header<'_>| decode_message(header.value).expect("the store encoded the record");
-            Ok(view.get_header(CONTROL_KEY)?.map(decode_record))
+                |header: Header<'_>| decode_extended(header.value).expect("the store encoded the record");
+            Ok(view.get_header(CONTROL_KEY)?.map(decode_record).unzip())
         })?;
-        Ok((record, get_partition(&self.partitions, call.partition).get_committed_state().key_count))
+        let key_count = get_partition(&self.partitions, call.partition).get_committed_state().key_count;
+        Ok((record, history.unwrap_or_default(), key_count))
     }
 
     /// Returns an empty batch for the committed entries of a promoted partition, from any write to the last.
@@ -78,6 +86,7 @@ impl Store {
         &mut self,
         call: Call,
         (old_record, record): (Option<&ControlRecord>, &ControlRecord),
+        history: &ControlHistory,
         payload: Option<&[u8]>,
     ) -> Result<Outcome<'_>, MalformedPayload> {
         let version = call.next_version.expect("a control write has a version");
@@ -99,7 +108,8 @@ impl Store {
 
         // All entries of a seeding have the time of its start, so that the archive excludes one period and keeps its past.
         let time = match record.role {
-            Role::Empty => own_state.time.max(call.wall_time),
+            // A time from wrong clocks would expire the keys of the new copy. No key that depends on it remains.
+            Role::Empty => own_state.time.min(call.latest_wall_time).max(call.wall_time),
             _ if record.role.is_seeding() => own_state.time,
             _ => own_state.time.max(copied.state.time),
         };
@@ -113,15 +123,26 @@ impl Store {
             // The counts are unknown, and a new cache would take 0 as proof that every key is absent.
             (state.key_count, state.hidden_key_count, state.expiring_key_count) = (1, 1, 0);
         }
+        if state.mode == Mode::Reset {
+            get_partition_mut(&mut self.partitions, call.partition).record_horizon = Default::default();
+        }
+        if state.mode == Mode::Active && own_state.mode == Mode::Reset {
+            (state.key_count, state.hidden_key_count) = (0, 1);
+        }
         if state.mode == Mode::Active && own_state.mode != Mode::Active {
             let position = old_record.and_then(|record| record.role.get_position());
             let last_version =
                 position.map_or(version, |position| position.cursor.entry.version.max(version));
-            // As after `RKV.ADVANCE`, the time in microseconds also exceeds the versions of lost writes.
-            let time_offset = call.wall_time.saturating_mul(1000).saturating_sub(version.0);
-            state.version_offset = time_offset.max(state.version_offset.saturating_add(last_version.0 + 1));
+            let last_version = last_version + state.version_offset;
+            state.version_offset = match record.role {
+                Role::Active(Activation::Promotion(_)) => {
+                    KnownHistory { version: last_version, time: state.time }
+                        .compute_version_offset(call.wall_time, version)
+                }
+                _ => compute_time_offset(call.wall_time, version).max(last_version.0 + 1),
+            };
         }
-        let (mut record_mutation, value) = (MutationBuffer::default(), encode_message(record));
+        let (mut record_mutation, value) = (MutationBuffer::default(), encode_extended(record, history));
         let header = Header {
             object_type: ObjectType::String,
             expires_at: None,

@@ -9,4 +9,5 @@ mod long_requests;
 mod memory;
 mod model;
 mod randomized;
+mod recoveries;
 mod scenarios;

@@ -10,7 +10,7 @@ mod oracle;
 mod remote;
 
 use rushkv_check::history::{GeneratorSettings, History, Outcome, build_audit_requests};
-use rushkv_standby::{Agent, AgentSettings, Goal, PairState, Side};
+use rushkv_standby::{Agent, AgentSettings, Goal, PairState, Replacement, Side};
 use rushkv_types::standby::{Activation, Role};
 use rushkv_types::{Duration, Instant, PartitionId, Random};
 
@@ -102,7 +102,7 @@ impl Pair<'_> {
         self.synchronize_clusters()?;
         self.start_clients("k", Side::First);
         self.run_for(500 * MILLISECOND)?;
-        self.require_command(Goal::Attach { side: Side::Second, replaces_data: false })?;
+        self.require_command(Goal::Attach { side: Side::Second, replacement: Replacement::None })?;
         self.start_daemons();
         self.faults_end_at = self.get_time() + self.plan.fault_phase_ms * MILLISECOND;
         for cluster in &mut self.clusters {
@@ -312,9 +312,10 @@ impl Pair<'_> {
             }
             self.count_probe("sim_standby_reseeded");
             // This undoes a seal. The other side cannot become active, so nothing is lost.
-            for goal in
-                [Goal::Promote(source), Goal::Attach { side: source.get_other(), replaces_data: true }]
-            {
+            for goal in [
+                Goal::Promote(source),
+                Goal::Attach { side: source.get_other(), replacement: Replacement::All },
+            ] {
                 if self.run_partition_command(goal, Some(partition), deadline)?.is_err() {
                     break;
                 }

@@ -93,6 +93,23 @@ fn old_disk_alone_recovers_nothing_and_loses_against_a_second_log() {
 }
 
 #[test]
+fn forced_recovery_reuses_no_version_and_a_later_failover_raises_none() {
+    run_script(|script| {
+        let write_key = |script: &mut Script| {
+            script.execute_command("SET {s}:a 1");
+            script.execute_command("RKV.VERSION {s}:a").parse::<u64>().unwrap()
+        };
+        // The phase loses far fewer writes.
+        let lost_version = write_key(script) + 1_000_000;
+        script.accept_data_loss();
+        let version = write_key(script);
+        assert!(version > lost_version, "{version}");
+        script.inject_fault(&[script.get_primary()], POWER_LOSS, 10);
+        assert!((version + 1..version + 1_000).contains(&write_key(script)));
+    });
+}
+
+#[test]
 fn primary_appointed_with_data_loss_is_an_intact_member_after_a_restart() {
     run_script(|script| {
         script.accept_data_loss();

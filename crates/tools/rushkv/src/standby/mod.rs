@@ -12,7 +12,7 @@ use anyhow::{Context, bail, ensure};
 use rushkv_cli_support::address::resolve_address;
 use rushkv_cli_support::progress::Progress;
 use rushkv_runtime::{bind_listener, serve_monitoring};
-use rushkv_standby::{Agent, Goal, Side};
+use rushkv_standby::{Agent, Goal, Replacement, Side};
 use rushkv_types::PartitionId;
 
 use self::driver::{Driver, create_config};
@@ -55,6 +55,9 @@ enum StandbyCommand {
         /// Also deletes the standby's copies that cannot follow, so that they are seeded again.
         #[arg(long)]
         replace: bool,
+        /// Also deletes the copies that may have writes which the active side has lost in a forced recovery.
+        #[arg(long, requires = "replace")]
+        accept_data_loss: bool,
     },
     /// Seeds the standby and keeps it current, in whichever direction the roles require. It runs until it is stopped.
     Replicate {
@@ -75,6 +78,9 @@ enum StandbyCommand {
         /// Confirms the loss of the writes that the standby lacks. Without it, the command only shows what the standby has.
         #[arg(long)]
         accept_data_loss: bool,
+        /// Activates the partitions that are still being seeded without any key, so that a restore can fill them.
+        #[arg(long, requires = "accept_data_loss")]
+        discard_seeding: bool,
     },
     /// Prints, as JSON lines, the writes of the cluster at --address that the promotion of the one at --standby has lost.
     Lost,
@@ -103,9 +109,13 @@ async fn run_command(arguments: &StandbyArguments) -> anyhow::Result<()> {
     let requires_all = !matches!(command, StandbyCommand::Replicate { .. } | StandbyCommand::Status { .. });
     let driver = Driver::connect([config.clone(), Some(standby_config)], partitions, requires_all).await?;
     match *command {
-        StandbyCommand::Attach { replace } => {
-            let agent =
-                run_goal(&driver, Goal::Attach { side: Side::Second, replaces_data: replace }).await?;
+        StandbyCommand::Attach { replace, accept_data_loss } => {
+            let replacement = match (replace, accept_data_loss) {
+                (false, _) => Replacement::None,
+                (true, false) => Replacement::Outdated,
+                (true, true) => Replacement::All,
+            };
+            let agent = run_goal(&driver, Goal::Attach { side: Side::Second, replacement }).await?;
             println!(
                 "attached: {}; keep `rushkv standby replicate` running",
                 status::summarize_states(&agent)
@@ -129,7 +139,10 @@ async fn run_command(arguments: &StandbyArguments) -> anyhow::Result<()> {
         StandbyCommand::Switch => {
             println!("{}", status::format_status(&run_goal(&driver, Goal::Switch(Side::Second)).await?))
         }
-        StandbyCommand::Promote { accept_data_loss } => promote_standby(&driver, accept_data_loss).await?,
+        StandbyCommand::Promote { accept_data_loss, discard_seeding } => {
+            let goal = if discard_seeding { Goal::PromoteIncomplete } else { Goal::Promote };
+            promote_standby(&driver, goal(Side::Second), accept_data_loss).await?
+        }
         StandbyCommand::Lost => {
             lost_writes::print_lost_writes(
                 &run_goal(&driver, Goal::Inspect).await?,
@@ -149,9 +162,8 @@ async fn run_goal(driver: &Driver, goal: Goal) -> anyhow::Result<Agent> {
     driver.run_agent(goal, PROGRESS_TIMEOUT, report).await
 }
 
-async fn promote_standby(driver: &Driver, accept_data_loss: bool) -> anyhow::Result<()> {
-    let agent =
-        run_goal(driver, if accept_data_loss { Goal::Promote(Side::Second) } else { Goal::Inspect }).await?;
+async fn promote_standby(driver: &Driver, goal: Goal, accept_data_loss: bool) -> anyhow::Result<()> {
+    let agent = run_goal(driver, if accept_data_loss { goal } else { Goal::Inspect }).await?;
     let positions = status::format_positions(&status::list_positions(&agent, Side::Second));
     if !accept_data_loss {
         println!("{positions}a promotion loses all later writes of the other cluster");

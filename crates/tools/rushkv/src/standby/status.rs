@@ -1,15 +1,18 @@
 //! Describes the partitions of an [`Agent`] as text, as JSON and as metrics.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use rushkv_metrics::Report;
 use rushkv_standby::{Agent, PairState, PairStatus, Side};
+use rushkv_types::retention::LogGap;
 use rushkv_types::standby::{Activation, ReplicaPosition, Role};
 use rushkv_types::{Duration, Instant, PartitionId, WallTime};
 use serde_json::{Value, json};
 
 /// The status names at most this many partitions of a state.
 const MAX_LISTED_COUNT: usize = 8;
+const DIVERGED_ADVICE: &str = "the active side has lost writes in a forced recovery or a rollback, and only the copy may have them; \
+    `standby promote --partitions` keeps them, and loses the later writes of the active side";
 
 fn group_partitions(agent: &Agent) -> BTreeMap<PairState, Vec<PartitionId>> {
     let mut groups = BTreeMap::<_, Vec<_>>::new();
@@ -44,7 +47,7 @@ fn get_advice(state: PairState) -> Option<&'static str> {
         PairState::Following => return None,
         PairState::Seeding | PairState::Switching => "`standby replicate` finishes that",
         PairState::Stranded => {
-            "the active side no longer has the log that the copy needs; `standby attach --replace` copies them again"
+            "the log of the active side does not continue the copy; `standby attach --replace` copies them again"
         }
         PairState::Superseded => {
             "save the output of `standby lost`, and then run `standby attach --replace` from the promoted cluster"
@@ -80,13 +83,20 @@ pub fn format_status(agent: &Agent) -> String {
         "partitions: {}; the copies lack {missing_count} log entries",
         summarize_states(agent)
     ));
+    let diverged_partitions: BTreeSet<_> = (agent.iter_partitions())
+        .filter_map(|(partition, pair, _)| (pair.find_gap() == Some(LogGap::Diverged)).then_some(partition))
+        .collect();
     for (state, partitions) in group_partitions(agent) {
-        let ids: Vec<_> = partitions.iter().take(MAX_LISTED_COUNT).map(ToString::to_string).collect();
-        let suffix = if partitions.len() > ids.len() { ",..." } else { "" };
-        lines.extend(
-            get_advice(state)
-                .map(|advice| format!("{} ({}{suffix}): {advice}", state.get_name(), ids.join(","))),
-        );
+        let (diverged, others): (Vec<_>, _) =
+            partitions.into_iter().partition(|id| diverged_partitions.contains(id));
+        for (partitions, advice) in [(diverged, Some(DIVERGED_ADVICE)), (others, get_advice(state))] {
+            let ids: Vec<_> = partitions.iter().take(MAX_LISTED_COUNT).map(ToString::to_string).collect();
+            let suffix = if partitions.len() > ids.len() { ",..." } else { "" };
+            let advice = advice.filter(|_| !ids.is_empty());
+            lines.extend(
+                advice.map(|advice| format!("{} ({}{suffix}): {advice}", state.get_name(), ids.join(","))),
+            );
+        }
     }
     lines.extend(find_error(agent));
     lines.join("\n")
