@@ -4,7 +4,8 @@ use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, HashMap};
 use std::io::{self, ErrorKind};
 use std::rc::{Rc, Weak};
-use std::sync::LazyLock;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, LazyLock, Mutex, MutexGuard};
 use std::task::{Context, Waker};
 use std::time::Duration;
 
@@ -34,9 +35,37 @@ const MAX_HUB_BYTES: usize = 128 << 20;
 static EVENT_FLAGS: LazyLock<watch::Sender<BTreeMap<Option<String>, EventFlags>>> =
     LazyLock::new(watch::Sender::default);
 
+/// The number of changes of [`EVENT_FLAGS`], and for each hub of any thread the number that its primaries have acknowledged.
+static FLAG_CHANGE_COUNT: AtomicU64 = AtomicU64::new(0);
+static ACKNOWLEDGED_COUNTS: Mutex<Vec<std::sync::Weak<AtomicU64>>> = Mutex::new(Vec::new());
+/// Like a subscription, a change is confirmed after this time although a primary is unavailable.
+const FLAG_ACKNOWLEDGMENT_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// Returns [`ACKNOWLEDGED_COUNTS`] without the hubs that have ended.
+fn lock_acknowledged_counts() -> MutexGuard<'static, Vec<std::sync::Weak<AtomicU64>>> {
+    let mut counts = ACKNOWLEDGED_COUNTS.lock().expect("a panic ends the process");
+    counts.retain(|count| count.strong_count() > 0);
+    counts
+}
+
+/// Waits until the primaries have the changes of [`set_event_flags`], so that the next write has its event.
+pub async fn wait_for_event_flags() {
+    let (change_count, deadline) =
+        (FLAG_CHANGE_COUNT.load(Ordering::SeqCst), Instant::now() + FLAG_ACKNOWLEDGMENT_TIMEOUT);
+    let is_outdated = |count: &std::sync::Weak<AtomicU64>| {
+        count.upgrade().is_some_and(|count| count.load(Ordering::SeqCst) < change_count)
+    };
+    while Instant::now() < deadline && lock_acknowledged_counts().iter().any(is_outdated) {
+        tokio::time::sleep(Duration::from_millis(1)).await;
+    }
+}
+
 /// Sets `notify-keyspace-events` for the user with `user_name`, or its default.
 pub fn set_event_flags(user_name: Option<String>, event_flags: EventFlags) {
-    EVENT_FLAGS.send_modify(|flags_by_user| _ = flags_by_user.insert(user_name, event_flags));
+    EVENT_FLAGS.send_modify(|flags_by_user| {
+        flags_by_user.insert(user_name, event_flags);
+        FLAG_CHANGE_COUNT.fetch_add(1, Ordering::SeqCst);
+    });
 }
 
 pub fn get_event_flags(user_name: &str) -> EventFlags {
@@ -204,12 +233,16 @@ impl Attachment {
 async fn run_hub(shared: Rc<SharedHub>, user_name: String, idle_timeout: Duration) {
     let mut transport = LinkTransport { shared: Rc::downgrade(&shared), links: BTreeMap::new() };
     let (mut flag_changes, mut last_used_at) = (EVENT_FLAGS.subscribe(), read_clock());
-    let mut event_flags = get_event_flags(&user_name);
+    let acknowledged_count = Arc::<AtomicU64>::default();
+    lock_acknowledged_counts().push(Arc::downgrade(&acknowledged_count));
+    // The count is read first, so the flags include its changes.
+    let read_flags = || (FLAG_CHANGE_COUNT.load(Ordering::SeqCst), get_event_flags(&user_name));
+    let (mut change_count, mut event_flags) = read_flags();
     let mut timer = std::pin::pin!(sleep_until(Instant::now()));
     loop {
         if flag_changes.has_changed().unwrap_or(false) {
             flag_changes.mark_unchanged();
-            event_flags = get_event_flags(&user_name);
+            (change_count, event_flags) = read_flags();
         }
         let now = read_clock();
         if !shared.signals.borrow().is_empty() {
@@ -218,6 +251,10 @@ async fn run_hub(shared: Rc<SharedHub>, user_name: String, idle_timeout: Duratio
             return;
         }
         let delay = (shared.run_turn(now, event_flags, &mut transport) - now).min(IDLE_TIMEOUT);
+        if acknowledged_count.load(Ordering::Relaxed) < change_count && shared.hub.borrow().is_acknowledged()
+        {
+            acknowledged_count.store(change_count, Ordering::SeqCst);
+        }
         if delay.is_zero() {
             yield_now().await;
             continue;

@@ -23,7 +23,7 @@ use super::key_counts::{WINDOW_KEY_COUNT, execute_long_count, is_long_count};
 use super::keyspace::Keyspace;
 use super::metrics::ThreadMetrics;
 use super::multi_key::SplitRequest;
-use super::pubsub::Attachment;
+use super::pubsub::{Attachment, wait_for_event_flags};
 use super::requests::{MAX_SHED_RUN_LENGTH, PIPELINE_TIMEOUT_REASON, Requests};
 use super::scripts::{declare_first_key, expand_script, may_script_publish};
 use super::transactions::{is_exclusive_transaction, summarize_transaction};
@@ -40,6 +40,10 @@ pub enum Dispatch {
         argument_count: usize,
         can_block: bool,
     },
+}
+
+fn is_config_set(command: Command<'_>) -> bool {
+    command.spec.name == "config" && command.arguments[1].eq_ignore_ascii_case(b"set")
 }
 
 /// The state of one client connection.
@@ -254,7 +258,7 @@ impl Session {
             Some(transaction) if command.spec.name == "exec" => {
                 is_exclusive_transaction(transaction, self.watches.has_checked_partitions)
             }
-            _ => needs_earlier_replies(command),
+            _ => needs_earlier_replies(command) || is_config_set(command),
         }
     }
 
@@ -350,7 +354,12 @@ impl Session {
         phase: &Cell<BlockingPhase>,
         delivery: &Cell<Option<Delivery>>,
     ) -> CommandResult {
-        let Some(action) = self.handle_command(command, frame)? else { return Ok(()) };
+        let Some(action) = self.handle_command(command, frame)? else {
+            if is_config_set(command) {
+                wait_for_event_flags().await;
+            }
+            return Ok(());
+        };
         match (action, self.client.clone()) {
             (Action::Login(login), _) => self.execute_login(login).await?,
             (_, None) => unreachable!("'{}' needs authentication", command.spec.name),

@@ -121,6 +121,11 @@ impl Hub {
         self.links.set_event_flags(event_flags);
     }
 
+    /// Returns whether all linked primaries have the event flags and the subscriptions.
+    pub fn is_acknowledged(&self) -> bool {
+        self.links.is_acknowledged(None, self.links.sequence)
+    }
+
     /// Answers `query` for this hub alone, and for a user with `key_prefixes`.
     pub fn answer_query(&self, query: &Query, key_prefixes: &[String]) -> Answer {
         query.search_table(&self.table, |topic, ids| {

@@ -90,6 +90,25 @@ fn known_issue_slow_relay_is_overtaken() {
     );
 }
 
+#[test]
+fn backlog_of_relays_delays_scripts_instead_of_dropping_their_messages() {
+    let script = &mut Script::start_cluster(1, |plan| {
+        plan.topology.partition_count = 3;
+        (plan.tuning.min_failure_timeout_ms, plan.tuning.max_failure_timeout_ms) = (3_000, 3_000);
+    });
+    let source = script.get_primary();
+    let sessions = [(); 24].map(|()| script.open_session(source));
+    script.impair_link(&[source], &script.get_members()[1..], LinkEffect::DelayMs(5), 10_000);
+    // The key `b` is in the first partition, and the channel `a` in the last.
+    let command = r#"EVAL "redis.call('PUBLISH','a',string.rep('x',4000000))" 1 b"#;
+    sessions.iter().for_each(|&session| script.send_lines(session, command));
+    let acknowledged_count =
+        sessions.iter().filter(|&&session| script.read_session_text(session) == "null").count();
+    script.run_for(10_000);
+    assert!(acknowledged_count > 8, "only {acknowledged_count} scripts have succeeded");
+    assert_eq!(script.count_probe("server_pubsub_relayed"), acknowledged_count as u64);
+}
+
 /// Drains or stops the primary repeatedly, each time after `impair_cluster`, and requires the hub to get every acknowledged message.
 fn check_planned_changes(duration_ms: u64, impair_cluster: impl Fn(&mut Script)) {
     for fault in [FaultKind::Drain, FaultKind::Shutdown] {

@@ -223,6 +223,22 @@ fn transaction_across_slots_publishes_in_order() {
 }
 
 #[test]
+fn config_set_at_the_proxy_waits_for_the_primaries() {
+    let settings = ClusterSettings { server_count: 3, partition_count: 1, ..ClusterSettings::default() };
+    let cluster = TestCluster::start_without_failover(settings);
+    let proxy = Proxy::start(&cluster, &[]);
+    let (_subscriber, mut client) =
+        (subscribe_at(&proxy.address, "SUBSCRIBE __keyspace@0__:key"), proxy.connect());
+    let primary = cluster.find_node(&cluster.fetch_status().unwrap().partitions[0].primary).unwrap();
+    cluster.freeze_node(&primary).unwrap();
+    crate::common::wait_until_stopped(cluster.get_node(&primary).pid);
+    let start_time = std::time::Instant::now();
+    client.assert_replies(&[("CONFIG SET notify-keyspace-events KA", "OK")]);
+    assert!(start_time.elapsed().as_secs() >= 1, "the reply has preceded the acknowledgment and its timeout");
+    cluster.resume_node(&primary).unwrap();
+}
+
+#[test]
 fn subscriptions_of_the_proxy_outlast_a_kill_and_a_freeze() {
     let mut cluster = TestCluster::start(5);
     let proxy = Proxy::start(&cluster, &[]);
