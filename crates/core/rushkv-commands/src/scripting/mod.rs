@@ -16,6 +16,7 @@ mod lenient_json;
 mod libraries;
 mod msgpack;
 mod patterns;
+mod publishers;
 mod slot_probe;
 
 use std::cell::RefCell;
@@ -108,14 +109,14 @@ impl ScriptEngine {
         self.cache.borrow_mut().find_by_digest(digest).map(|script| script.source)
     }
 
-    /// Returns whether the source of the script of `command` names `PUBLISH`, other than as a part of `SPUBLISH`.
+    /// Returns whether the script of `command` may call `PUBLISH`. A server may have one whose source is unknown here.
     pub fn may_publish(&self, command: Command<'_>) -> bool {
-        let cached_source =
-            (!command.has_script_source()).then(|| self.find_source(command.arguments[1])).flatten();
-        let source = cached_source.as_deref().unwrap_or(command.arguments[1]);
-        let mut offsets =
-            [b"ublish", b"UBLISH"].into_iter().flat_map(|suffix| memchr::memmem::find_iter(source, suffix));
-        offsets.any(|offset| offset < 2 || !source[offset - 2].eq_ignore_ascii_case(&b's'))
+        match command.has_script_source() {
+            true => publishers::may_publish(command.arguments[1]),
+            false => {
+                self.find_source(command.arguments[1]).is_none_or(|source| publishers::may_publish(&source))
+            }
+        }
     }
 
     /// For an `EVALSHA` of a cached script, returns the equivalent request with `EVAL`, which any server can run.
