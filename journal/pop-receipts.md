@@ -62,9 +62,10 @@ Eight consumers of one list on four shared cores, with three faults per run. Two
 ## Simulation
 
 The oracle follows every receipt through the committed log. A push needs a pop without a reply, a confirmed item of a list needs a client that has received it, and no receipt may stay open. The native clients crash or lose their consumer
-in three of eight pops with a receipt. The planted bugs are `unacknowledged_items_are_confirmed`, `overdue_receipt_stays_open` and `delivered_items_are_returned`.
+in three of eight pops with a receipt. The planted bugs are `unacknowledged_items_are_confirmed`, `overdue_receipt_stays_open` and `delivered_items_are_returned`, caught after 822, 21 and 1 seeds.
 
 ## Wrong guesses
 
 - The first version confirmed at any poll before the close. `BLPOP` followed by `QUIT`, or by a plain close, then left a dead letter every time, because the connection was gone before the next poll. The close now waits.
 - The first oracle reported three losses in 400 seeds. All followed a recovery with accepted data loss, after which the simulator edits the history.
+- The history first lacked the deadline that a release restores, so seed 3296 saw a list expire without one. The oracle now adds it.

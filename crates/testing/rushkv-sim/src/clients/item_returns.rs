@@ -12,7 +12,7 @@ use crate::report::{Violation, ViolationKind};
 
 /// The client of those operations.
 const SERVER_CLIENT: u64 = u64::MAX;
-/// The client of the dead letters of receipts. Their items may have reached a client too.
+/// The client of the other writes of receipts. The items of their dead letters may have reached a client too.
 const PARTITION_CLIENT: u64 = u64::MAX - 1;
 /// Follows the key of a pop in the name of its dead letters. The keys of a history have a hash tag, so no number follows.
 const DEAD_LETTER_SUFFIX: &str = ":rkv-undelivered";
@@ -122,6 +122,16 @@ impl Clients {
         self.finished_flags.push(true);
     }
 
+    /// Lets a return without a receipt restore a deadline of `key`, if that has ever had one.
+    fn add_restored_deadline(&mut self, key: &str, now: Time) {
+        let prefix = format!("PEXPIRE {key} ");
+        let mut commands =
+            self.history.operations.iter().flat_map(|operation| operation.request.get_commands());
+        if commands.any(|command| command.contains(&prefix)) {
+            self.add_uncertain_write(PARTITION_CLIENT, prefix + "1", now);
+        }
+    }
+
     /// Adds the `effects` of the entries that have just committed to the history.
     pub fn record_receipt_effects(&mut self, effects: Vec<ReceiptEffect>, now: Time) {
         for effect in effects {
@@ -129,7 +139,7 @@ impl Clients {
                 ReceiptEffect::Push(key, push) if self.has_history_key(&key) => {
                     self.add_uncertain_write(SERVER_CLIENT, push, now)
                 }
-                ReceiptEffect::DeadLetter(key, write) if self.has_history_key(&key) => {
+                ReceiptEffect::Write(key, write) if self.has_history_key(&key) => {
                     self.add_uncertain_write(PARTITION_CLIENT, write, now)
                 }
                 ReceiptEffect::Confirmation(key, items) if self.has_history_key(&key) => {
@@ -155,6 +165,7 @@ impl Clients {
             for (command, text) in writes {
                 if self.recorded_returns.insert((machine, id, command)) {
                     self.add_uncertain_write(SERVER_CLIENT, text, now);
+                    self.add_restored_deadline(&push[1], now);
                 }
             }
         }

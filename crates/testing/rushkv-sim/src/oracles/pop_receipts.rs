@@ -13,8 +13,8 @@ use rushkv_store::{CONTROL_KEY, FragmentJoiner, iter_entry_mutations};
 pub enum ReceiptEffect {
     /// The items have returned with this command.
     Push(String, String),
-    /// This command has added or removed a dead letter.
-    DeadLetter(String, String),
+    /// This command has added or removed a dead letter, or has restored the deadline of the key.
+    Write(String, String),
     /// The last copy of these items of a list has been deleted, although the list has not.
     Confirmation(String, Vec<String>),
 }
@@ -150,6 +150,14 @@ fn describe_decision(
     });
     if is_pushed {
         effects.push(ReceiptEffect::Push(queue.clone(), push.join(" ")));
+        let has_deadline = |each: &Mutation<'_>| {
+            each.key.name == queue.as_bytes()
+                && matches!(each.change, Change::PutHeader(header) if header.expires_at.is_some())
+        };
+        // As an uncertain write, this permits any later deadline.
+        if mutations.iter().any(has_deadline) {
+            effects.push(ReceiptEffect::Write(queue.clone(), format!("PEXPIRE {queue} 1")));
+        }
     } else if push[0] != "ZADD"
         && !may_be_cancelled
         && !dead_letter_writes.iter().any(|write| write.starts_with("HSET"))
@@ -157,6 +165,5 @@ fn describe_decision(
         // The release of a member that has been added again looks the same.
         effects.push(ReceiptEffect::Confirmation(queue.clone(), push[2..].iter().rev().cloned().collect()));
     }
-    effects
-        .extend(dead_letter_writes.into_iter().map(|write| ReceiptEffect::DeadLetter(queue.clone(), write)));
+    effects.extend(dead_letter_writes.into_iter().map(|write| ReceiptEffect::Write(queue.clone(), write)));
 }
