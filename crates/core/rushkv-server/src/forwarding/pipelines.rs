@@ -243,8 +243,10 @@ impl Pipelines {
         now: Instant,
     ) -> bool {
         let Some(rejection) = self.rejections.get(&position.slot) else { return false };
-        // The burst of a client that keeps the socket full never ends.
-        if rejection.refusing_since.is_some_and(|time| now - time >= MAX_PIPELINE_DURATION) {
+        // The burst of a client that keeps the socket full never ends, unless its library waits for the replies of each pipeline.
+        if style != RetryStyle::FailedRequests
+            && rejection.refusing_since.is_some_and(|time| now - time >= MAX_PIPELINE_DURATION)
+        {
             return false;
         }
         let may_continue = |(rejected, time): (PipelinePosition, Instant)| {

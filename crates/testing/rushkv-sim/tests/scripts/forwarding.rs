@@ -316,6 +316,18 @@ fn new_primary_serves_a_redirected_connection_that_is_never_silent() {
 }
 
 #[test]
+fn new_primary_refuses_the_rest_of_a_redis_py_burst_of_any_duration() {
+    let script = &mut Script::start_cluster(1, |_| {});
+    let session = redirect_before_failover(script, "redis-py");
+    script.simulation.world.write_to_server(session, b"INCRBY ");
+    for _ in 0..8 {
+        script.simulation.world.write_to_server(session, b"{a} 2\nINCRBY ");
+        script.run_for(1_000);
+        assert_eq!(script.read_session_text(session), "TRYAGAIN");
+    }
+}
+
+#[test]
 fn redirected_unnamed_pipeline_ends_at_a_transaction_behind_a_silence() {
     let script = &mut Script::start_cluster(1, |_| {});
     let session = redirect_before_failover(script, "");
