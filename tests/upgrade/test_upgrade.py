@@ -105,6 +105,7 @@ class UpgradeTest(unittest.TestCase):
         with contextlib.ExitStack() as stack:
             for load in (*self.proxy_loads, bench_load):
                 stack.enter_context(load)
+            self.assert_finalization_refused("upgrade all managers")
             self.restart_nodes(cluster.managers + servers, CURRENT)
             self.assert_finalization_refused(
                 f"do not support feature version 2: server {last_server.address}"

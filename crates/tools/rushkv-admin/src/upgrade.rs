@@ -2,10 +2,11 @@
 
 use std::time::Duration;
 
-use anyhow::bail;
+use anyhow::ensure;
 use clap::Subcommand;
 use rushkv_cli_support::progress::Progress;
 use rushkv_manager::admin::{AdminReply, AdminRequest, ClusterStatus};
+use rushkv_types::FeatureVersion;
 
 use super::AdminClient;
 use super::operations::print_reply;
@@ -36,9 +37,15 @@ pub async fn finalize_upgrade(
                 has_started = true;
                 message
             }
-            Ok(reply) => return print_reply(&reply, is_json),
-            Err(error) if error.to_string().contains("unknown variant `finalize_upgrade`") => {
-                bail!("the manager leader runs release 0.3.0; upgrade all managers and servers first")
+            Ok(reply) => {
+                // A leader of the previous release has nothing to do.
+                let (active, latest) = (client.fetch_status().await?.feature_version, FeatureVersion::LATEST);
+                ensure!(
+                    active >= latest,
+                    "feature version {active} stays active, because the manager leader does not support version {latest}; \
+                     upgrade all managers and servers first"
+                );
+                return print_reply(&reply, is_json);
             }
             Err(error) if has_started => format!("{error:#}"),
             Err(error) => return Err(error),
@@ -76,7 +83,6 @@ pub fn describe_versions(status: &ClusterStatus) -> String {
 #[cfg(test)]
 mod tests {
     use rushkv_manager::admin::ServerStatus;
-    use rushkv_types::FeatureVersion;
 
     use super::*;
 

@@ -7,7 +7,7 @@ use std::sync::{LazyLock, Mutex, MutexGuard};
 use std::time::SystemTime;
 
 use rushkv_commands::{Command, ScriptEngine};
-use rushkv_resp::{ReplyWriter, encode_request};
+use rushkv_resp::ReplyWriter;
 
 use super::CommandResult;
 
@@ -29,20 +29,18 @@ pub fn execute_script_command(arguments: &[&[u8]], writer: &mut ReplyWriter<'_>)
 /// Caches the script of an `EVAL`. For an `EVALSHA` of a cached script, returns the equivalent request with `EVAL`.
 #[inline]
 pub fn expand_script(command: Command<'_>) -> Option<Vec<u8>> {
-    let script_command = command.get_script_command()?;
-    let name: &[u8] = match script_command.spec.name {
-        "evalsha" => b"EVAL",
-        "evalsha_ro" => b"EVAL_RO",
-        _ => {
-            lock_scripts().remember_script(command);
-            return None;
-        }
-    };
-    let source = lock_scripts().find_source(script_command.arguments[1])?;
-    let wrapper = &command.arguments[..command.arguments.len() - script_command.arguments.len()];
-    let mut frame = Vec::new();
-    encode_request(&mut frame, &[wrapper, &[name, &source], &script_command.arguments[2..]].concat());
-    Some(frame)
+    command.get_script_command()?;
+    let scripts = lock_scripts();
+    scripts.remember_script(command);
+    scripts.expand_script(command)
+}
+
+/// Refuses a script without keys whose source is unknown, because only that shows its slot.
+pub fn check_keyless_script(command: Command<'_>) -> CommandResult {
+    match command.get_script_command() {
+        Some(_) if command.get_keys().is_empty() => lock_scripts().check_script(command),
+        _ => Ok(()),
+    }
 }
 
 /// See [`ScriptEngine::may_publish`].

@@ -25,7 +25,7 @@ use super::metrics::ThreadMetrics;
 use super::multi_key::SplitRequest;
 use super::pubsub::{Attachment, wait_for_event_flags};
 use super::requests::{MAX_SHED_RUN_LENGTH, PIPELINE_TIMEOUT_REASON, Requests};
-use super::scripts::{declare_first_key, expand_script, may_script_publish};
+use super::scripts::{check_keyless_script, declare_first_key, expand_script, may_script_publish};
 use super::transactions::{is_exclusive_transaction, summarize_transaction};
 use super::watches::WatchSession;
 use super::{CommandResult, convert_call_error, write_constant_reply};
@@ -393,6 +393,7 @@ impl Session {
                 self.create_writer().write_integer(count);
             }
             (_, Some(client)) => {
+                check_keyless_script(command)?;
                 let expanded_frame = expand_script(command);
                 let (commands, is_resp3) =
                     (expanded_frame.as_deref().unwrap_or(frame), self.state.protocol == Protocol::Resp3);

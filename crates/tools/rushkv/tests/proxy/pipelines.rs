@@ -54,6 +54,17 @@ fn blocked_client_gets_its_item_before_the_next_command_of_a_pipeline() {
 }
 
 #[test]
+fn new_proxy_asks_for_the_source_of_a_script_without_keys() {
+    let cluster = TestCluster::start(3);
+    let (source, mut client) = (r#""return redis.call('INCR', ARGV[1])""#, None);
+    let proxies = [(); 2].map(|()| Proxy::start(&cluster, &[]));
+    let digest = client.insert(proxies[0].connect()).execute_command(&format!("SCRIPT LOAD {source}"));
+    // The key `3560` has slot 0, to which a script goes if its slot is unknown.
+    client.unwrap().assert_replies(&[(&format!("EVALSHA {digest} 0 3560"), "1")]);
+    proxies[1].connect().assert_replies(&[(&format!("EVALSHA {digest} 0 key"), "-NOSCRIPT")]);
+}
+
+#[test]
 fn pipeline_on_one_slot_keeps_its_order_while_the_primary_fails() {
     let mut cluster = TestCluster::start(5);
     let proxy = Proxy::start(&cluster, &[]);

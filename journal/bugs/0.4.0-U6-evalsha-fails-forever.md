@@ -1,0 +1,13 @@
+# U6: `EVALSHA` fails without end
+
+**Found by** two testers (models).
+
+**Forwarded.** A client of one slot is never redirected, so its `SCRIPT LOAD` never reached the new primary, and each forwarded `EVALSHA` got `NOSCRIPT`. The forwarder now sends the source from its own
+cache, with the function that the proxy uses. A transaction has each source once.
+
+**At a new proxy.** A script without keys needs its source to find its slot. The proxy sent an unknown one to slot 0, whose primary still had it and refused its keys. That error made no library load the
+script again. The proxy now answers `NOSCRIPT` itself.
+
+**Cost.** Each forwarded call carries its script.
+
+**Tests.** `forwarding::forwarded_script_runs_at_a_primary_that_lacks_it` in the simulator, and `new_proxy_asks_for_the_source_of_a_script_without_keys`.
