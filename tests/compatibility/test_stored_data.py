@@ -94,6 +94,20 @@ class StoredVersionZeroTest(StoredDataTest):
     release = "bdb8bec"
     max_start_count = 3
 
+    def test_import_of_a_stream_writes_nothing_before_the_finalization(self) -> None:
+        self.enterContext(lock_ports())
+        cluster = self.enterContext(FixtureCluster(self.directory))
+        cluster.wait_until_healthy()
+        client = cluster.connect_client()
+        for key in set(client.scan_iter(count=1000)):
+            client.delete(key)
+        path = SOURCE_DIRECTORY / "../../crates/base/rushkv-rdb/tests/files/valkey-9.rdb"
+        options = [f"--address={cluster.address}", f"--credentials={cluster.secrets}/clients/admin"]
+        command = [cluster.executable, "import", str(path), "--skip-unsupported", *options]
+        result = subprocess.run(command, capture_output=True, text=True, check=False)
+        self.assertRegex(result.stderr, "(?s)nothing was imported.*upgrade finalize")
+        self.assertEqual(list(client.scan_iter(count=1000)), [])
+
 
 class StoredVersionOneTest(StoredDataTest):
     """Release 0.4.0 added streams, expiring fields, catalog 5 and manager state 4."""

@@ -4,19 +4,22 @@ import contextlib
 import os
 import signal
 import socket
+import subprocess
 import threading
 import time
 import unittest
 
 from connection import Connection
-from dev_cluster import DevCluster, fetch_metrics
+from dev_cluster import DevCluster, fetch_metrics, run_process
 from known_issue import known_issue
+from standby_pair import attach_standby, build_standby_command
 
 LINK_BYTES_PER_SECOND = 4e6
 
 
 class SlowLinkTest(unittest.TestCase):
     is_rate_limited = False
+    link_bytes_per_second = LINK_BYTES_PER_SECOND
 
     def start_relay(self, address: str) -> str:
         """Returns an address whose connections are forwarded to `address`."""
@@ -39,7 +42,25 @@ class SlowLinkTest(unittest.TestCase):
             while data := source.recv(1 << 18):
                 destination.sendall(data)
                 if self.is_rate_limited:
-                    time.sleep(len(data) / LINK_BYTES_PER_SECOND)
+                    time.sleep(len(data) / self.link_bytes_per_second)
+
+    @known_issue("the standby lags")
+    def test_write_that_takes_7_s_on_the_link_reaches_the_standby(self) -> None:
+        active, standby = (self.enterContext(DevCluster(3, 1)) for _ in range(2))
+        for server in active.servers:
+            with server.keep_stopped(signal.SIGTERM):
+                server.command.append(f"--advertise={self.start_relay(server.address)}")
+            time.sleep(1)
+            active.wait_until_healthy()
+        attach_standby(active, standby)
+        with active.run_proxy() as proxy, contextlib.closing(Connection(proxy.address)) as connection:
+            connection.execute_command("SET", "key", os.urandom(7_000_000))
+        self.is_rate_limited, self.link_bytes_per_second = True, 1e6
+        with run_process(build_standby_command("replicate", active, standby)):
+            time.sleep(15)
+            command = [*build_standby_command("status", active, standby), "--json"]
+            status = subprocess.run(command, capture_output=True, text=True, check=False).stdout
+        self.assertRegex(status, r'"missing_entries": ?0\b', "the standby lags")
 
     @known_issue("copies start again|primaries change|writes fail")
     def test_saturated_links_cause_no_failover_aborted_copy_or_failed_write(self) -> None:

@@ -44,6 +44,7 @@ pub struct FileReader<'a> {
     reader: Reader<'a>,
     database: usize,
     verifies_checksum: bool,
+    failed_key: Option<Bytes<'a>>,
 }
 
 impl<'a> FileReader<'a> {
@@ -54,7 +55,7 @@ impl<'a> FileReader<'a> {
         let version = digits.and_then(|digits| str::from_utf8(digits).ok()?.parse().ok());
         let version = version.ok_or(Error::Malformed("it does not start like an uncompressed RDB file"))?;
         let reader = Reader::new(&file[SIGNATURE_BYTES..], version, usize::MAX);
-        Ok(Self { file, reader, database: 0, verifies_checksum: true })
+        Ok(Self { file, reader, database: 0, verifies_checksum: true, failed_key: None })
     }
 
     /// Omits the checksum, for a file that another reader verifies.
@@ -65,6 +66,11 @@ impl<'a> FileReader<'a> {
     /// Returns the number of bytes that have been read.
     pub fn get_offset(&self) -> usize {
         self.file.len() - self.reader.input.0.len()
+    }
+
+    /// Returns the key whose value has caused an error, if any.
+    pub fn get_failed_key(&self) -> Option<&[u8]> {
+        self.failed_key.as_deref()
     }
 
     /// Returns the next record, or `None` at the end. Only the end checks the checksum, and it must not be passed.
@@ -93,11 +99,13 @@ impl<'a> FileReader<'a> {
                 END_OF_FILE => return self.check_end().map(|()| None),
                 type_number @ ..0xf0 => {
                     let (key, expires_at) = (reader.read_string()?, expires_at.take());
-                    if is_selected(&key) {
-                        let value = reader.read_value(type_number)?;
+                    let result = match is_selected(&key) {
+                        true => reader.read_value(type_number).map(Some),
+                        false => reader.skip_value(type_number).map(|()| None),
+                    };
+                    if let Some(value) = result.inspect_err(|_| self.failed_key = Some(key.clone()))? {
                         return Ok(Some(Record::Key(self.database, Entry { key, value, expires_at })));
                     }
-                    reader.skip_value(type_number)?;
                 }
                 opcode => return Err(Error::UnknownType(opcode)),
             }

@@ -25,6 +25,24 @@ fn to_bytes(text: &str) -> Bytes<'_> {
 }
 
 #[test]
+fn error_in_a_value_names_its_key_whether_or_not_that_is_selected() {
+    for is_selected in [true, false] {
+        let mut reader = FileReader::open(b"REDIS0011\x63\x03key").unwrap();
+        assert_eq!(reader.read_selected_record(|_| is_selected), Err(Error::UnknownType(0x63)));
+        assert_eq!(reader.get_failed_key(), Some(&b"key"[..]));
+    }
+}
+
+#[test]
+#[should_panic(expected = "UnknownType(242)")]
+fn known_issue_hash_template_makes_a_file_unreadable() {
+    // The records that Redis 8.12.2 saves after `SET other 1`, `HIMPORT PREPARE fs a b` and `HIMPORT SET k fs 1 2`.
+    let file = b"REDIS0017\xf2\0\x02\x01a\x01b\xfe\0\xfb\x02\0\0\x05other\xc0\x01\
+        \x1e\x01k\x0d\x0d\0\0\0\x03\0\0\x01\x01\x01\x02\x01\xff\xff\0\0\0\0\0\0\0\0";
+    assert!(read_entries(file).unwrap().contains_key(&b"other"[..]));
+}
+
+#[test]
 fn selected_key_is_unaffected_by_the_skipped_ones() {
     for file in FILES {
         for (name, entry) in read_entries(file).unwrap() {

@@ -20,6 +20,8 @@ use self::directory::Directory;
 
 /// A failed request is retried for this long. A server then tries again with the writes that have arrived meanwhile.
 const RETRY_TIMEOUT: Duration = Duration::from_secs(10);
+/// The longest wait for the start of a response, which includes the upload, and then for each part of its body.
+const READ_TIMEOUT: Duration = Duration::from_secs(30);
 const MAX_CONCURRENT_READS: usize = 32;
 
 /// The file that says where a bucket is and how to access it. Nothing is taken from the environment.
@@ -72,7 +74,8 @@ fn open_bucket(bucket: &str, path: &Path) -> anyhow::Result<Arc<dyn object_store
     // It fails only if a provider is installed already.
     #[allow(deprecated, reason = "the ring provider lacks post-quantum key exchange; servers use it too")]
     rustls::crypto::ring::default_provider().install_default().ok();
-    let mut options = ClientOptions::new().with_allow_http(true);
+    let mut options =
+        ClientOptions::new().with_allow_http(true).with_timeout_disabled().with_read_timeout(READ_TIMEOUT);
     if let Some(ca_file) = credentials.ca_file.map(|ca_file| path.with_file_name("").join(ca_file)) {
         let pem = fs::read(&ca_file).with_context(|| format!("cannot read {}", ca_file.display()))?;
         options = Certificate::from_pem_bundle(&pem)?
@@ -212,6 +215,9 @@ impl ObjectStore for ArchiveStore {
         self.run_request(results.try_for_each(async |_| Ok(())))
     }
 }
+
+#[cfg(test)]
+mod bucket_tests;
 
 #[cfg(test)]
 mod tests {

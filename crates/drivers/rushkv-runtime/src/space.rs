@@ -35,6 +35,18 @@ pub fn read_free_bytes(path: &Path) -> io::Result<u64> {
     Ok(statistics.f_bavail.saturating_mul(statistics.f_frsize))
 }
 
+/// Returns the free bytes of the data directory `path`, or of a separate volume of its tables if that has fewer. The
+/// `held_bytes` of the reserve file free no space on that volume, so they are subtracted.
+fn read_data_free_bytes(path: &Path, held_bytes: u64) -> io::Result<u64> {
+    let (free_bytes, engine_path) = (read_free_bytes(path)?, path.join("engine"));
+    match fs::metadata(&engine_path) {
+        Ok(engine) if engine.dev() != fs::metadata(path)?.dev() => {
+            Ok(free_bytes.min(read_free_bytes(&engine_path)?.saturating_sub(held_bytes)))
+        }
+        _ => Ok(free_bytes),
+    }
+}
+
 /// Returns the size of all files in the subdirectories of `path`, and that of the tables among them. Files may
 /// disappear meanwhile.
 fn measure_data_bytes(path: &Path) -> (u64, u64) {
@@ -115,14 +127,14 @@ struct Watcher {
 impl Watcher {
     /// Takes a sample, adjusts the reserve file, and returns the time until the next sample.
     fn update_space(&mut self) -> io::Result<Duration> {
-        let free_bytes = read_free_bytes(&self.path)?;
+        let reserve_path = self.path.join(RESERVE_FILE_NAME);
+        let held_bytes =
+            fs::metadata(&reserve_path).map_or(0, |metadata| metadata.len().min(metadata.blocks() * 512));
+        let free_bytes = read_data_free_bytes(&self.path, held_bytes)?;
         if self.measured_free_bytes.is_none_or(|measured| measured.abs_diff(free_bytes) >= STEP_BYTES) {
             (self.data_bytes, self.table_bytes) = measure_data_bytes(&self.path);
             self.measured_free_bytes = Some(free_bytes);
         }
-        let reserve_path = self.path.join(RESERVE_FILE_NAME);
-        let held_bytes =
-            fs::metadata(&reserve_path).map_or(0, |metadata| metadata.len().min(metadata.blocks() * 512));
         let is_starting = self.started_at.elapsed() < START_DURATION;
         let log_bytes = self.data_bytes - self.table_bytes;
         let sample = Sample { free_bytes, data_bytes: self.data_bytes, log_bytes, held_bytes, is_starting };
@@ -243,6 +255,24 @@ mod tests {
         let sample =
             Sample { free_bytes: 200 << 20, data_bytes: 60 << 20, log_bytes: 40 << 20, ..Sample::default() };
         assert_eq!(assess_sample(sample, Ample, 1 << 30).held_bytes, 48 << 20);
+    }
+
+    /// Returns the level of a data directory whose subdirectory `name` is on a file system without free blocks.
+    fn measure_level_with_full_volume(name: &str) -> SpaceLevel {
+        let directory = tempfile::tempdir().unwrap();
+        std::os::unix::fs::symlink("/proc/self", directory.path().join(name)).unwrap();
+        SpaceMonitor::start(directory.path(), 1 << 30).unwrap().get_space().level
+    }
+
+    #[test]
+    fn full_volume_of_the_tables_makes_the_disk_full() {
+        assert_eq!(measure_level_with_full_volume("engine"), Full);
+    }
+
+    #[test]
+    #[should_panic(expected = "the volume of the log is not watched")]
+    fn known_issue_full_volume_of_the_log_goes_unnoticed() {
+        assert_eq!(measure_level_with_full_volume("log"), Full, "the volume of the log is not watched");
     }
 
     #[test]

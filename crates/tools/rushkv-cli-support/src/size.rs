@@ -1,15 +1,15 @@
 //! Byte sizes in options.
 
-/// Parses a size such as `4096`, `512MiB`, `512mb` or `1.5G`. All units are powers of 1,024.
+/// Parses a size such as `4096`, `512MiB`, `512mb`, `1Gi` or `1.5G`. All units are powers of 1,024.
 pub fn parse_size(text: &str) -> Result<u64, String> {
     let (number, unit) =
         text.split_at(text.find(|character: char| character.is_alphabetic()).unwrap_or(text.len()));
     let unit_bytes = match unit.to_ascii_lowercase().as_str() {
         "" | "b" => 1u64,
-        "k" | "kb" | "kib" => 1 << 10,
-        "m" | "mb" | "mib" => 1 << 20,
-        "g" | "gb" | "gib" => 1 << 30,
-        "t" | "tb" | "tib" => 1 << 40,
+        "k" | "kb" | "ki" | "kib" => 1 << 10,
+        "m" | "mb" | "mi" | "mib" => 1 << 20,
+        "g" | "gb" | "gi" | "gib" => 1 << 30,
+        "t" | "tb" | "ti" | "tib" => 1 << 40,
         _ => return Err(format!("unknown unit {unit:?}; expected a size such as 512MiB or 8GiB")),
     };
     match number.trim().parse::<f64>().map(|count| count * unit_bytes as f64) {
@@ -18,9 +18,19 @@ pub fn parse_size(text: &str) -> Result<u64, String> {
     }
 }
 
-/// Parses a size per second. A rate below 64 KiB/s is a number whose unit was forgotten.
+/// Parses a size with an optional `/s`. It refuses the units of bits, which would be read as eight times the rate.
+pub fn parse_size_per_second(text: &str) -> Result<u64, String> {
+    let size = text.strip_suffix("/s").unwrap_or(text);
+    let unit = size.trim_start_matches(|character: char| !character.is_alphabetic());
+    if unit.starts_with(char::is_uppercase) && unit.ends_with('b') {
+        return Err(format!("the unit {unit:?} denotes bits; expected bytes per second, such as 128MiB"));
+    }
+    parse_size(size)
+}
+
+/// Parses the rate of a transfer. A rate below 64 KiB/s is a number whose unit was forgotten.
 pub fn parse_rate(text: &str) -> Result<u64, String> {
-    match parse_size(text.strip_suffix("/s").unwrap_or(text))? {
+    match parse_size_per_second(text)? {
         rate @ ..0x1_0000 => {
             Err(format!("that is {rate} bytes per second; expected at least 64KiB, such as 128MiB"))
         }
@@ -38,7 +48,17 @@ pub fn format_bytes(bytes: u64) -> String {
 
 #[cfg(test)]
 mod tests {
-    use super::parse_size;
+    use super::{parse_rate, parse_size};
+
+    #[test]
+    fn rate_in_bits_is_refused() {
+        for text in ["100MB/s", "100MiB", "100mb/s", "100Mi/s"] {
+            assert_eq!(parse_rate(text), Ok(100 << 20), "{text}");
+        }
+        for text in ["100Mb/s", "1 Gb", "100Mib/s", "100Mbit/s", "100Mbps"] {
+            assert!(parse_rate(text).is_err(), "{text}");
+        }
+    }
 
     #[test]
     fn parses_units_and_rejects_malformed_sizes() {

@@ -161,6 +161,9 @@ impl Import {
             return Ok(None);
         }
         self.require_empty_cluster()?;
+        if let Some(key) = &inventory.version_1_key {
+            Target::connect(self).require_streams(key).context("nothing was imported")?;
+        }
         Ok(Some(inventory))
     }
 

@@ -6,11 +6,11 @@ use std::sync::Arc;
 
 use anyhow::{Context, ensure};
 use memmap2::Mmap;
-use rushkv_rdb::{Entry, FileReader, Record};
+use rushkv_rdb::{Entry, FileReader, Record, Value};
 use rushkv_types::compute_slot;
 
 use super::Import;
-use super::findings::Findings;
+use super::findings::{Findings, quote_key};
 use super::steps::find_unsupported_cause;
 use super::target::Target;
 use super::tracker::{KeyHash, hash_key, may_have_expired, read_wall_time};
@@ -40,6 +40,8 @@ pub struct Inventory {
     pub key_count: u64,
     pub expired_count: u64,
     pub unsupported: Findings,
+    /// A stream or a hash with expiring fields, which a cluster refuses at feature version 0.
+    pub version_1_key: Option<Vec<u8>>,
 }
 
 impl Inventory {
@@ -48,6 +50,7 @@ impl Inventory {
             key_count: self.key_count + other.key_count,
             expired_count: self.expired_count + other.expired_count,
             unsupported: [self.unsupported, other.unsupported].into_iter().sum(),
+            version_1_key: self.version_1_key.or(other.version_1_key),
         }
     }
 }
@@ -117,9 +120,10 @@ impl SnapshotPart {
             reader.skip_checksum();
         }
         let is_selected = |key: &[u8]| usize::from(compute_slot(key)) % self.part_count == self.index;
-        while let Some(record) = (reader.read_selected_record(is_selected))
-            .with_context(|| format!("cannot read {name} at byte {}", reader.get_offset()))?
-        {
+        while let Some(record) = reader.read_selected_record(is_selected).with_context(|| {
+            let key = reader.get_failed_key().map(|key| format!(", in the key {}", quote_key(key)));
+            format!("cannot read {name} at byte {}{}", reader.get_offset(), key.unwrap_or_default())
+        })? {
             visit(record)?;
         }
         Ok(())
@@ -180,6 +184,9 @@ impl SnapshotPart {
                 Record::Key(_, entry) => match find_unsupported_cause(&entry) {
                     Some(cause) => inventory.unsupported.add_key(&cause, &entry.key),
                     None => {
+                        if matches!(entry.value, Value::Stream(_) | Value::ExpiringHash(_)) {
+                            inventory.version_1_key.get_or_insert_with(|| entry.key.to_vec());
+                        }
                         inventory.key_count += 1;
                         inventory.expired_count +=
                             u64::from(entry.expires_at.is_some_and(|time| time <= now));

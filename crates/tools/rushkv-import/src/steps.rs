@@ -106,6 +106,13 @@ impl Target {
         }
     }
 
+    /// Fails unless the cluster accepts a stream in the absent `key`. Expiring fields need the same feature version.
+    pub fn require_streams(&mut self, key: &[u8]) -> anyhow::Result<()> {
+        self.push_command(key, &[b"XADD", key, b"*", b"field", b"value"], Expectation::Required)?;
+        self.delete_key(key)?;
+        self.finish_commands().map(drop)
+    }
+
     /// Queues the creation of `entry`, which is supported and absent.
     pub fn write_entry(&mut self, Entry { key, value, expires_at }: &Entry<'_>) -> anyhow::Result<()> {
         let deadline = expires_at.map(|time| time.max(1).to_string());

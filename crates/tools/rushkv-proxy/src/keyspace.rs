@@ -22,6 +22,11 @@ const CURSOR_COUNT: u64 = (SLOT_COUNT as u64) << CURSOR_HASH_BITS;
 const MAX_CALLS_PER_SCAN: usize = 64;
 const PARALLEL_PARTITION_COUNT: usize = 64;
 const MAX_KEYS_REPLY_BYTES: usize = 64 << 20;
+/// A `KEYS` that has collected more continues only with [`LARGE_LISTING`].
+const MAX_CONCURRENT_LISTING_BYTES: usize = 64 << 10;
+
+/// The keys of a listing count toward the memory of its connection only once its reply is complete.
+static LARGE_LISTING: tokio::sync::Mutex<()> = tokio::sync::Mutex::const_new(());
 
 /// All partitions of a cluster.
 pub struct Keyspace<'a> {
@@ -57,7 +62,7 @@ impl<'a> Keyspace<'a> {
                 writer.write_bulk(cursor.to_string());
                 write_keys(&keys, writer);
             }
-            KeyspaceCommand::ListKeys(pattern) => write_keys(&self.list_keys(pattern).await?, writer),
+            KeyspaceCommand::ListKeys(pattern) => self.list_keys(pattern, writer).await?,
             KeyspaceCommand::DrawKey => writer.write_optional_bulk(self.draw_key().await?.as_deref()),
             KeyspaceCommand::CountEndpointKeys | KeyspaceCommand::CountClusterKeys => {
                 writer.write_integer(self.count_keys().await?)
@@ -223,8 +228,8 @@ impl<'a> Keyspace<'a> {
         }
     }
 
-    async fn list_keys(&self, pattern: &[u8]) -> CommandResult<Vec<Vec<u8>>> {
-        let (mut keys, mut size, mut cursor) = (Vec::new(), 0, 0);
+    async fn list_keys(&self, pattern: &[u8], writer: &mut ReplyWriter<'_>) -> CommandResult {
+        let (mut keys, mut size, mut cursor, mut guard) = (Vec::new(), 0, 0, None);
         loop {
             let (next_cursor, page) =
                 self.scan_keys(cursor, false, 1000, &[b"MATCH", pattern, b"COUNT", b"1000"]).await?;
@@ -232,7 +237,11 @@ impl<'a> Keyspace<'a> {
             check_limit("KEYS reply", size, MAX_KEYS_REPLY_BYTES)?;
             keys.extend(page);
             if next_cursor == 0 {
-                return Ok(keys);
+                write_keys(&keys, writer);
+                return Ok(());
+            }
+            if size > MAX_CONCURRENT_LISTING_BYTES && guard.is_none() {
+                guard = Some(LARGE_LISTING.lock().await);
             }
             cursor = next_cursor;
         }

@@ -83,7 +83,7 @@ pub struct Limits {
 }
 
 fn parse_byte_rate(text: &str) -> Result<NonZero<u64>, String> {
-    let size = rushkv_cli_support::size::parse_size(text).map_err(|error| error.to_string())?;
+    let size = rushkv_cli_support::size::parse_size_per_second(text)?;
     NonZero::new(size).ok_or_else(|| "the size is 0, expected at least 1 byte".to_owned())
 }
 

@@ -39,6 +39,13 @@ fn script_runs_in_the_slot_of_its_first_key() {
 }
 
 #[test]
+#[should_panic(expected = "outside the hash slot")]
+fn known_issue_script_without_declared_keys_fails_after_much_work_before_its_first_key() {
+    let line = "EVAL for\tindex=1,1e6\tdo\tend\treturn(redis.call('INCR',ARGV[1])) 0 key";
+    assert_eq!(run_routed_script(&mut Partition::default(), line).1, ":1");
+}
+
+#[test]
 fn error_names_the_command_that_is_missing() {
     let reply = Partition::default().run_line("EVAL redis.call('GEOPOS',KEYS[1]) 1 k");
     assert!(reply.starts_with("-ERR RushKV lacks the command 'GEOPOS'"), "{reply}");

@@ -199,6 +199,16 @@ impl Replicator {
         self.context.copies.record_requests(request_count, slow_count);
     }
 
+    /// Requests a comparison of the clocks with the followers, if this server serves `partition` without a current lease.
+    pub fn renew_clock_comparison(&mut self, partition: PartitionId) {
+        let now = self.context.clock.now;
+        if let Some((primary, state)) =
+            self.replicas.find_primary(partition).filter(|(primary, _)| primary.is_serving)
+        {
+            primary.require_lease(state, &mut self.context, now);
+        }
+    }
+
     /// Returns the version of the next write of a partition whose route is [`Route::Serve`]. Returns
     /// `None` under backpressure or before a comparison of the clocks, and [`Notification::RouteChanged`] follows when that ends.
     #[inline]

@@ -834,6 +834,12 @@ impl Server {
         self.check_blocked_requests(host);
         self.waiting.wake_whole_queue(Wait::Clocks);
         self.waiting.wake_all_round_trips();
+        // A long request that found no recent comparison after its job would wait for one, and discard its work.
+        let loading_headers = self.waiting.loading.values().map(|request| &request.header);
+        let long_headers = loading_headers.filter(|header| header.has_long_work());
+        for partition in long_headers.map(|header| header.partition).collect::<BTreeSet<_>>() {
+            self.replicator.renew_clock_comparison(partition);
+        }
         let is_abandoned = |request: &ParkedRequest| {
             has_abandoned_requests && self.clients.get_connection(request.header.origin.connection).is_none()
         };

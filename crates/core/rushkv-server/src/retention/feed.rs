@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use rushkv_commands::{BatchVersions, RequestBody, is_key_permitted};
 use rushkv_replication::{Arrival, LogProgress, Replicator, RetainedLog};
+use rushkv_resp::limits::{MAX_KEY_BYTES, check_limit};
 use rushkv_resp::{Protocol, ReplyWriter};
 use rushkv_store::WriteReader;
 use rushkv_types::driver::{ConnectionId, Host, JobLane};
@@ -213,6 +214,7 @@ pub(crate) fn run_changes(server: &mut Server, call: &mut Invocation<'_>) -> Com
     )?;
     // The reply to the outstanding request must precede any error.
     server.answer_consumer(call.host, call.connection);
+    check_limit("key prefix", request.key_prefix.len(), MAX_KEY_BYTES)?;
     if server.is_draining() || server.get_partition_count().is_err() {
         return Err("TRYAGAIN this server is starting or stopping".into());
     }

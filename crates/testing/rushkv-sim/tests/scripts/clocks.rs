@@ -548,6 +548,19 @@ fn key_expires_if_most_clocks_start_ahead_or_all_stay_ahead_for_a_minute() {
 }
 
 #[test]
+#[should_panic(expected = "a short TTL is refused after 10 s")]
+fn known_issue_step_of_all_clocks_refuses_short_ttls_for_over_10_s() {
+    let script = &mut Script::start_cluster(1, |_| {});
+    move_clocks_ahead(script, &[MANAGERS, script.get_members()].concat());
+    script.run_load(10_000);
+    assert_ne!(
+        execute_lines(script, "SET {s}:lock v EX 10"),
+        "TRYAGAIN",
+        "a short TTL is refused after 10 s"
+    );
+}
+
+#[test]
 fn jump_of_all_clocks_ends_no_ttl_or_request_id_and_fails_only_doubtful_requests() {
     for servers_per_host in [1, 3] {
         let script = &mut Script::start_cluster(1, |plan| {

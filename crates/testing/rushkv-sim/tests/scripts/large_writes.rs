@@ -1,7 +1,7 @@
 //! Writes that are logged in fragments.
 
 use rushkv_check::history::Outcome;
-use rushkv_sim::driver::LinkEffect;
+use rushkv_sim::driver::{JobClass, LinkEffect};
 use rushkv_sim::plan::{FaultKind, Plan};
 use rushkv_types::feed::{FeedRequest, FeedStart, Subscription};
 use rushkv_types::retention::LogCursor;
@@ -263,6 +263,37 @@ fn long_read_passes_writes_that_wait_for_frozen_backups() {
             assert!(reply.contains("field79") && elapsed_ms <= 50, "{reply} after {elapsed_ms} ms");
         },
     );
+}
+
+#[test]
+fn feed_refuses_a_prefix_that_is_longer_than_any_key() {
+    let script = &mut Script::start_cluster(1, |_| {});
+    script.simulation.enable_retention(u64::MAX).unwrap();
+    let (session, mut frame) = (script.open_session(script.get_primary()), Vec::new());
+    let request = FeedRequest { key_prefix: vec![b'x'; (64 << 10) + 1].into(), ..FeedRequest::default() };
+    rushkv_resp::encode_request(&mut frame, &[&b"RKV.CHANGES"[..], &request.encode_argument()]);
+    script.simulation.world.write_to_server(session, &frame);
+    assert!(script.read_session_reply(session).to_string().contains("key prefix"));
+}
+
+#[test]
+fn long_script_of_an_idle_partition_runs_once() {
+    let mut delayed_count = 0;
+    for seed in 1..=20 {
+        let script = &mut Script::start_cluster(seed, |_| {});
+        let primary = script.get_primary();
+        let session = script.open_session(primary);
+        // It delays half of the jobs.
+        let delay = FaultKind::DelayCompletions { class: JobClass::Read, job_count: 1 };
+        script.inject_fault(&[primary], delay.clone(), 700);
+        script.send_lines(session, "EVAL \"local n = 0 for i = 1, 1000000 do n = n + 1 end return n\" 1 {t}");
+        script.run_for(650);
+        delayed_count += script.count_probe("sim_completion_delayed");
+        // A second run would outlast the reply timeout.
+        script.inject_fault(&[primary], delay, 5_000);
+        assert_eq!(script.read_session_text(session), "1000000");
+    }
+    assert!(delayed_count > 0, "no script has run in a delayed job");
 }
 
 #[test]

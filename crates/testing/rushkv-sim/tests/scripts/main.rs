@@ -22,6 +22,7 @@ mod harness;
 mod held_reads;
 mod histories;
 mod isolation;
+mod known_issues;
 mod large_writes;
 mod late_writes;
 mod leases;

@@ -1,0 +1,91 @@
+"""Valid requests that fail on a healthy cluster."""
+
+import contextlib
+import tempfile
+import time
+import unittest
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import Any
+
+from connection import Connection, ErrorReply
+from dev_cluster import DevCluster, run_credentials
+from known_issue import known_issue
+
+# A busy machine causes no failover.
+SERVER_OPTIONS = [f"--server-option={bound}-eviction-timeout=2000" for bound in ("min", "max")]
+
+
+def list_error_codes(replies: list[Any]) -> set[str]:
+    return {reply.split()[0] for reply in replies if isinstance(reply, ErrorReply)}
+
+
+class RequestTest(unittest.TestCase):
+    def start_cluster(self, *options: str, **settings: Any) -> DevCluster:
+        cluster = self.enterContext(DevCluster(3, 1, [*SERVER_OPTIONS, *options], **settings))
+        cluster.wait_until_healthy()
+        return cluster
+
+    def open_connection(self, address: str) -> Connection:
+        return self.enterContext(contextlib.closing(Connection(address)))
+
+    @known_issue("reads have failed")
+    def test_four_prepared_pipelines_of_reads_are_served(self) -> None:
+        address = self.start_cluster().fetch_primary("list").address
+        self.open_connection(address).execute_command("RPUSH", "list", *range(300))
+
+        def execute_pipeline(connection: Connection) -> set[str]:
+            return list_error_codes(connection.execute_pipeline([("LPOS", "list", 299)] * 50_000))
+
+        with ThreadPoolExecutor(4) as executor:
+            for _ in range(3):
+                error_codes = executor.map(
+                    execute_pipeline, [self.open_connection(address) for _ in range(4)]
+                )
+                self.assertEqual(set[str]().union(*error_codes), set(), "reads have failed")
+
+    @known_issue("scripts have failed")
+    def test_pipeline_of_short_scripts_outlasts_the_reply_timeout_of_the_proxy(self) -> None:
+        connection = self.open_connection(self.enterContext(self.start_cluster().run_proxy()).address)
+        source = (
+            "local sum = 0 for index = 1, 8e6 do sum = sum + index % 7 end return redis.call('INCR', KEYS[1])"
+        )
+        replies = connection.execute_pipeline([("EVAL", source, 1, "counter")] * 100)
+        self.assertEqual(list_error_codes(replies), set(), "scripts have failed")
+
+    @known_issue("the write has failed")
+    def test_write_through_the_proxy_survives_a_stall_of_3_s(self) -> None:
+        cluster = self.start_cluster()
+        connection = self.open_connection(self.enterContext(cluster.run_proxy()).address)
+        connection.execute_command("GET", "counter")
+        with contextlib.ExitStack() as stack:
+            for server in cluster.servers:
+                stack.enter_context(server.keep_frozen())
+            connection.send_commands([("INCR", "counter")])
+            time.sleep(3)
+        self.assertEqual(connection.read_reply(), 1, "the write has failed")
+
+    @known_issue("the write waits for the user's messages")
+    def test_messages_beyond_the_byte_limit_of_a_user_delay_none_of_its_writes(self) -> None:
+        directory = Path(self.enterContext(tempfile.TemporaryDirectory(prefix="rushkv-")))
+        run_credentials("create", "--plaintext", directory / "secrets")
+        user_options = ["--role=read-write", "--max-bytes-per-second=256KiB"]
+        run_credentials("add-user", directory / "secrets", "limited", *user_options)
+        cluster = self.start_cluster(is_secure=True, data_directory=directory / "data")
+        address = cluster.fetch_primary("news").address
+
+        def connect_as_user(name: str) -> Connection:
+            password = (cluster.secrets / "clients" / name / "password").read_text().strip()
+            connection = self.open_connection(address)
+            self.assertEqual(connection.execute_command("AUTH", name, password), b"OK")
+            return connection
+
+        publisher, subscriber, writer = map(connect_as_user, ("admin", "limited", "limited"))
+        subscriber.execute_command("SUBSCRIBE", "news")
+        # The limit permits these messages in 8 s.
+        for _ in range(32):
+            if publisher.execute_command("PUBLISH", "news", "x" * 65_536) == 1:
+                subscriber.read_reply()
+        self.assertEqual(
+            writer.execute_command("SET", "news", 1), b"OK", "the write waits for the user's messages"
+        )
