@@ -59,6 +59,15 @@ impl Extension for SupersededReplicas {
     const TAG: &'static str = "superseded";
 }
 
+/// The number of a store's replicas that are not among its [`SupersededReplicas`] yet, but will be. Each heartbeat with a
+/// report has it, unless it is 0.
+#[derive(Default, Serialize, Deserialize)]
+pub struct ObsoleteReplicaCount(pub u32);
+
+impl Extension for ObsoleteReplicaCount {
+    const TAG: &'static str = "obsolete-replicas";
+}
+
 /// As an extension of a replica, the slots that a salvage has removed from it. They may extend beyond its partition.
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RemovedSlots(pub Vec<Range<Slot>>);

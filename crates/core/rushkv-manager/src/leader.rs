@@ -176,7 +176,7 @@ impl Leader {
             // A forced recovery may have ignored a removed store, which then has the only copy of some writes.
             let is_removed =
                 state.map.stores.get(&sender.store).is_some_and(|record| record.state == StoreState::Removed);
-            if !is_removed && state.permits_release(&release) {
+            if !is_removed && !state.may_hold_only_copy(sender.store) && state.permits_release(&release) {
                 consensus.propose_command(host, &Command::Release(release));
             }
             return;

@@ -89,6 +89,11 @@ impl Manager {
         self.consensus.is_voting()
     }
 
+    /// Returns whether `store` is not released because it may have the only copy of some writes.
+    pub fn may_hold_only_copy(&self, store: StoreId) -> bool {
+        self.consensus.get_state().may_hold_only_copy(store)
+    }
+
     /// On the leader, returns a function that builds the status. It scans every partition, so run it off the event loop.
     pub fn prepare_status(&mut self) -> Option<impl FnOnce() -> crate::admin::ClusterStatus + use<>> {
         Some(self.leader.as_mut()?.prepare_status(&self.consensus))

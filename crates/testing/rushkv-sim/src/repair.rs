@@ -7,8 +7,7 @@ use std::collections::BTreeMap;
 
 use rushkv_manager::admin::{AdminReply, AdminRequest, PartitionRecovery};
 use rushkv_replication::{DAMAGED_MARKER, RELEASED_MARKER, SUPERSEDED_MARKER};
-use rushkv_types::superseded::RecoveryPoints;
-use rushkv_types::{Configuration, Member, PartitionId};
+use rushkv_types::{Member, PartitionId};
 
 use crate::cluster::ClusterNode;
 use crate::driver::{Endpoint, SECOND, Time};
@@ -82,7 +81,7 @@ impl Simulation {
     fn discard_quarantined_replicas(&mut self) -> Result<(), Violation> {
         for machine in self.cluster.get_servers() {
             let disk = self.world.machines[machine].device.get_storage().disk;
-            let discard_data = || match self.is_kept_for_recovery_point(machine) {
+            let discard_data = || match self.is_kept_by_managers(machine) {
                 true => disk.rename_file(DAMAGED_MARKER, RELEASED_MARKER),
                 false => disk.remove_file(SUPERSEDED_MARKER),
             };
@@ -101,14 +100,13 @@ impl Simulation {
         Ok(())
     }
 
-    /// Returns whether the store of `machine` has a recovery point, and every partition has two other verified members.
-    fn is_kept_for_recovery_point(&self, machine: Endpoint) -> bool {
+    /// Returns whether the managers keep the store of `machine`, although every partition has two other verified members.
+    fn is_kept_by_managers(&self, machine: Endpoint) -> bool {
         let (map, store) = (&self.cluster.map, self.cluster.lineages[machine].store);
-        let find_points =
-            |configuration: &Configuration| configuration.extensions.get::<RecoveryPoints>().ok()?;
-        let mut points = map.partitions.iter().filter_map(find_points).flat_map(|points| points.0);
+        let mut managers =
+            (0..self.cluster.nodes.len()).filter_map(|machine| self.cluster.get_manager(machine));
         let is_other = |member: &Member| Some(member.store) != store && map.is_current(*member);
-        points.any(|point| Some(point.member.store) == store)
+        managers.any(|manager| store.is_some_and(|store| manager.may_hold_only_copy(store)))
             && map
                 .partitions
                 .iter()

@@ -49,7 +49,7 @@ pub struct Simulation {
     /// The load of a fleet scenario. Its endpoints follow the operator's.
     pub open_loop: Option<OpenLoopLoad>,
     /// The operator is running a recovery that accepts data loss.
-    pub(crate) is_data_loss_permitted: bool,
+    pub is_data_loss_permitted: bool,
     pub(crate) held_writes: Vec<HeldWrites>,
     /// The administrator's client.
     pub operator: Operator,

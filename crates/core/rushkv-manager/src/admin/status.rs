@@ -329,9 +329,12 @@ fn diagnose_partition(
         Assessment::Blocked(evidence) => return Some(describe_blocked_partition(view, partition, &evidence)),
     }
     if view.find_report(partition).is_some_and(|report| report.has_digest_mismatch) {
-        return Some(
-            "the replicas differ: run `rushkv admin verify`, then replace the server that differs".to_owned(),
-        );
+        return Some(match is_serving {
+            true => "the replicas differ: run `rushkv admin verify`, then replace the server that differs".to_owned(),
+            false => "down: the replicas differ, and no two independent ones agree; start any former member, or restart \
+                      the members and run `rushkv admin recover`, which keeps the other copies for an export"
+                .to_owned(),
+        });
     }
     let member_count =
         configuration.iter_full_members().filter(|member| view.is_working_member(*member)).count();

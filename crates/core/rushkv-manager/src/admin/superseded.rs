@@ -36,6 +36,22 @@ fn count_superseded(view: &ClusterView, kept_data: &BTreeMap<StoreId, KeptData>,
     reported_count.max(kept_data.get(&store).map_or(0, |data| data.superseded_count as usize))
 }
 
+/// Returns the end of a message that explains why `admin superseded` omits replicas of running `stores`, if it does.
+fn describe_unlisted(
+    view: &ClusterView,
+    kept_data: &BTreeMap<StoreId, KeptData>,
+    stores: &[StoreId],
+) -> &'static str {
+    let has_unlisted = |store: &StoreId| {
+        view.stores[store].is_up
+            && count_superseded(view, kept_data, *store) > count_superseded(view, &BTreeMap::new(), *store)
+    };
+    match stores.iter().any(has_unlisted) {
+        true => ". It lists a replica only once its partition has been copied again",
+        false => "",
+    }
+}
+
 /// Returns the number of pops with undelivered items that `store` has last reported.
 pub(super) fn count_returns(
     view: &ClusterView,
@@ -69,22 +85,23 @@ pub(super) fn describe_superseded(view: &ClusterView) -> Option<String> {
     (!stores.is_empty()).then(|| {
         format!(
             "{} superseded replicas may hold writes that the cluster lacks, on {}; export and discard them with `rushkv \
-             admin superseded`",
+             admin superseded`{}",
             counts.iter().sum::<usize>(),
-            join_addresses(stores.iter().map(|store| view.state.get_address(*store)))
+            join_addresses(stores.iter().map(|store| view.state.get_address(*store))),
+            describe_unlisted(view, &kept_data, &stores)
         )
     })
 }
 
-/// Returns a warning if a damaged store is not emptied because a recovery has lacked it.
+/// Returns a warning if a damaged store is not emptied because it may have the only copy of some writes.
 pub(super) fn describe_uncompared_stores(view: &ClusterView) -> Option<String> {
     let stores = (view.stores.iter())
-        .filter(|(store, store_view)| store_view.is_quarantined && view.state.has_recovery_point(**store));
+        .filter(|(store, store_view)| store_view.is_quarantined && view.state.may_hold_only_copy(**store));
     let addresses = join_addresses(stores.map(|(store, _)| view.state.get_address(*store)));
     (!addresses.is_empty()).then(|| {
         format!(
-            "these servers have a damaged table, and may hold writes that a recovery has lacked, so they are not emptied: \
-             {addresses}. If you have restored disks or accepted a data loss, delete the file log/damaged (rename it to \
+            "these servers have a damaged table, and may hold writes that the cluster lacks, so they are not emptied: \
+             {addresses}. To keep those writes, mount any missing volume, delete the file log/damaged (rename it to \
              log/salvage if a table is missing or truncated) and restart. Otherwise empty the data directory"
         )
     })
@@ -108,7 +125,8 @@ pub(super) fn check_removal(
         )),
         0 => Ok(()),
         _ if is_up => Err(format!(
-            "server {address} has {count} superseded replicas; export and discard them with `rushkv admin superseded` first"
+            "server {address} has {count} superseded replicas; export and discard them with `rushkv admin superseded` first{}",
+            describe_unlisted(view, &kept_data, &[store])
         )),
         _ if accept_data_loss => Ok(()),
         _ => Err(format!(

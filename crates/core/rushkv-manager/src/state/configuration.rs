@@ -130,6 +130,7 @@ impl ClusterState {
         effects.event_names.push("manager_data_loss_accepted");
         let description = format!("operator: accepted data loss on {}", self.get_address(next.primary.store));
         self.put_configuration(recovery.partition, next, description, effects);
+        self.invalidate_kept_data();
     }
 
     fn appoint_primary(&self, recovery: &Recovery) -> Configuration {

@@ -6,6 +6,7 @@ use rushkv_types::driver::{Job, JobLane};
 use rushkv_types::storage::{Storage, StorageError};
 use rushkv_types::{ClusterMap, Duration, FeatureVersion, Instant, Member, PartitionId, Random, ReplicaId};
 
+use super::digest::DigestQueue;
 use super::peers::{PeerIndex, Peers};
 use super::read_states::ReadStates;
 use super::watch_list::WatchList;
@@ -45,6 +46,7 @@ pub(crate) struct Context {
     pub confirmation_waiters: Vec<PartitionId>,
     pub checkpoint: CheckpointState,
     pub copies: CopyScheduler,
+    pub digests: DigestQueue,
     pub pieces: PieceQueue,
     pub memory_use: MemoryUse,
     pub health: ServerHealth,
@@ -82,6 +84,7 @@ impl Context {
             confirmation_waiters: Vec::new(),
             checkpoint: CheckpointState::default(),
             copies: CopyScheduler::default(),
+            digests: DigestQueue::default(),
             pieces: PieceQueue::default(),
             memory_use: MemoryUse::default(),
             health: ServerHealth::default(),

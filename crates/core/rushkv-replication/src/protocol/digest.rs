@@ -3,22 +3,27 @@
 //! The primary names a version that no member has applied past. Each member ends its next checkpoint
 //! exactly there, opens an engine snapshot, and hashes its replica in the background.
 //!
-//! A member whose digest differs from two equal ones stops serving and leaves. A snapshot then supersedes its data.
+//! After a difference, each member stops serving unless two independent members have its digest. It gives no snapshot, and
+//! one from a remaining member supersedes its data. If none remains, the partition waits for a replica that can catch up
+//! from the log, or for a forced recovery.
+
+use std::collections::VecDeque;
 
 use rushkv_types::driver::JobLane;
 use rushkv_types::storage::SnapshotId;
 use rushkv_types::superseded::SupersessionReason;
-use rushkv_types::{Duration, Member, PartitionId, ReplicaId, StoreId, Version};
+use rushkv_types::{
+    Duration, FeatureVersion, Member, PartitionId, REPLICA_COUNT, ReplicaId, StoreId, Version,
+};
 
 use super::context::Context;
 use super::follower::Follower;
 use super::messages::Message;
 use super::primary::Primary;
-use super::progress::Progress;
 use super::replica::{Replica, Role};
 use super::state::ReplicaState;
 use crate::jobs::Completion;
-use crate::snapshot::digest::{Comparison, DigestState, compute_digest};
+use crate::snapshot::digest::{Comparison, DigestState, MemberDigest, UnverifiedCopy, compute_digest};
 use crate::{Notification, Verification};
 
 const REQUEST_INTERVAL: Duration = Duration::from_millis(200);
@@ -26,20 +31,62 @@ const REQUEST_INTERVAL: Duration = Duration::from_millis(200);
 pub const COMPARISON_TIMEOUT: Duration = Duration::from_secs(120);
 /// A comparison whose entry has not committed after this time is abandoned, because the partition does not serve.
 const COMMIT_TIMEOUT: Duration = Duration::from_secs(10);
+/// A digest occupies a worker of [`JobLane::Bulk`] for a whole replica, so one of its three workers stays free for short jobs.
+const MAX_RUNNING_DIGESTS: usize = 2;
+
+/// The digest of `replica` at `version`, from `snapshot`.
+pub(crate) struct DigestJob {
+    pub partition: PartitionId,
+    pub replica: ReplicaId,
+    pub version: Version,
+    pub snapshot: SnapshotId,
+}
+
+/// The digests of a server that run or wait for a worker.
+#[derive(Default)]
+pub(crate) struct DigestQueue {
+    waiting_jobs: VecDeque<DigestJob>,
+    running_count: usize,
+}
 
 impl Context {
-    pub fn submit_digest_job(
-        &mut self,
-        partition: PartitionId,
-        replica: ReplicaId,
-        version: Version,
-        snapshot: SnapshotId,
-    ) {
+    pub fn submit_digest_job(&mut self, job: DigestJob) {
+        if self.digests.running_count >= MAX_RUNNING_DIGESTS {
+            self.count_event("replication_digest_queued");
+            return self.digests.waiting_jobs.push_back(job);
+        }
+        self.digests.running_count += 1;
+        let DigestJob { partition, replica, version, snapshot } = job;
         self.submit_job(JobLane::Bulk, move |storage| {
             let result = compute_digest(storage.engine, replica, snapshot);
             storage.engine.close_snapshot(snapshot);
             Completion::DigestComputed { partition, replica, version, result }
         });
+    }
+
+    /// Follows the completion of a digest, and starts the next one.
+    pub fn finish_digest_job(&mut self) {
+        self.digests.running_count -= 1;
+        if let Some(job) = self.digests.waiting_jobs.pop_front() {
+            self.submit_digest_job(job);
+        }
+    }
+}
+
+impl ReplicaState {
+    fn is_unverified_copy(&self) -> bool {
+        !matches!(self.extensions.get::<UnverifiedCopy>(), Ok(None))
+    }
+
+    /// Records that two other members have this replica's digest at `version`. A snapshot since then has reset the digest.
+    pub fn confirm_copy(&mut self, context: &mut Context, version: Version) {
+        if self.is_unverified_copy()
+            && matches!(self.digest, DigestState::Finished(finished, _) if finished == version)
+        {
+            self.extensions.remove::<UnverifiedCopy>();
+            (self.is_dirty, context.checkpoint.has_changes) = (true, true);
+            context.count_event("replication_copy_verified");
+        }
     }
 }
 
@@ -52,7 +99,13 @@ impl Replica {
         state.digest = DigestState::Finished(version, digest);
         match &mut self.role {
             Role::Primary(primary) => {
-                primary.record_digest(state, context, context.member.store, version, Some(digest))
+                let (store, is_unverified_copy) = (context.member.store, state.is_unverified_copy());
+                primary.record_digest(
+                    state,
+                    context,
+                    version,
+                    Some(MemberDigest { store, digest, is_unverified_copy }),
+                )
             }
             Role::Follower(follower) => follower.handle_digest_request(state, context, version),
             Role::Detached => {}
@@ -72,7 +125,12 @@ impl Follower {
                 return;
             }
         };
-        state.send_message(context, self.primary, Message::DigestReply { version, digest });
+        let reports_copy = state.is_unverified_copy() && context.get_feature_version() >= FeatureVersion::V2;
+        let message = match digest {
+            Some(digest) if reports_copy => Message::CopyDigestReply { version, digest },
+            _ => Message::DigestReply { version, digest },
+        };
+        state.send_message(context, self.primary, message);
     }
 
     /// Stops acknowledging, so that the primary evicts this backup. A snapshot since `version` has reset the digest.
@@ -86,7 +144,7 @@ impl Follower {
 impl Primary {
     pub fn start_comparison(&mut self, state: &mut ReplicaState, context: &mut Context) {
         if let Some(comparison) = &self.comparison {
-            if comparison.diverged_store.is_some() {
+            if !comparison.diverged_stores.is_empty() {
                 context
                     .notify_server(Notification::Verified { partition: state.partition, verification: None });
             }
@@ -99,7 +157,7 @@ impl Primary {
             digests: Vec::new(),
             started_at: now,
             next_request_at: now,
-            diverged_store: None,
+            diverged_stores: Vec::new(),
         };
         self.comparison = Some(Box::new(comparison));
         state.digest = DigestState::Requested(version);
@@ -110,16 +168,16 @@ impl Primary {
     pub fn drive_comparison(&mut self, state: &mut ReplicaState, context: &mut Context) -> bool {
         let Some(comparison) = &mut self.comparison else { return false };
         let (version, now) = (comparison.version, context.get_run_time());
-        if let Some(store) = comparison.diverged_store {
+        if !comparison.diverged_stores.is_empty() {
             let is_due = now >= comparison.next_request_at;
             if is_due {
                 comparison.next_request_at = now + REQUEST_INTERVAL;
             }
-            return self.exclude_backup(state, context, (store, version), is_due);
+            return self.exclude_backups(state, context, version, is_due);
         }
         let timeout = if state.commit_version < version { COMMIT_TIMEOUT } else { COMPARISON_TIMEOUT };
         if now - comparison.started_at > timeout {
-            self.record_digest(state, context, context.member.store, version, None);
+            self.record_digest(state, context, version, None);
         } else if now >= comparison.next_request_at {
             comparison.next_request_at = now + REQUEST_INTERVAL;
             for follower in self.iter_required() {
@@ -129,21 +187,30 @@ impl Primary {
         true
     }
 
-    /// Tells the backup `store` of the mismatch at `version` if that `is_due`, and returns whether it is still a member.
-    fn exclude_backup(
+    /// Returns whether a comparison has found that the data of the backup `store` may be wrong.
+    pub fn is_diverged(&self, store: StoreId) -> bool {
+        self.comparison.as_ref().is_some_and(|comparison| comparison.diverged_stores.contains(&store))
+    }
+
+    /// Tells the diverged backups of the mismatch at `version` if that `is_due`, and returns whether one is still a member.
+    fn exclude_backups(
         &mut self,
         state: &mut ReplicaState,
         context: &mut Context,
-        (store, version): (StoreId, Version),
+        version: Version,
         is_due: bool,
     ) -> bool {
-        let backup = self.iter_required().find(|follower| context.peers[follower.peer].member.store == store);
-        let Some(&Progress { peer, .. }) = backup else {
-            (self.comparison, self.has_digest_mismatch) = (None, false);
+        let peers = self.iter_required().map(|follower| follower.peer);
+        let peers: Vec<_> =
+            peers.filter(|&peer| self.is_diverged(context.peers[peer].member.store)).collect();
+        if peers.is_empty() {
+            (self.comparison, self.has_digest_mismatch) = (None, state.divergence.is_some());
             return false;
-        };
+        }
         if is_due {
-            state.send_message(context, peer, Message::DigestMismatch { version });
+            peers
+                .iter()
+                .for_each(|&peer| state.send_message(context, peer, Message::DigestMismatch { version }));
             // Only an unacknowledged entry causes the eviction.
             if state.log.get_last().version == state.commit_version {
                 self.append_entry(state, context, &[]);
@@ -157,48 +224,66 @@ impl Primary {
         &mut self,
         state: &mut ReplicaState,
         context: &mut Context,
-        store: StoreId,
         version: Version,
-        digest: Option<u64>,
+        digest: Option<MemberDigest>,
     ) {
         let partition = state.partition;
         let Some(mut comparison) = self
             .comparison
-            .take_if(|comparison| comparison.version == version && comparison.diverged_store.is_none())
+            .take_if(|comparison| comparison.version == version && comparison.diverged_stores.is_empty())
         else {
             return;
         };
         let Some(digest) = digest else {
             return context.notify_server(Notification::Verified { partition, verification: None });
         };
-        comparison.digests.retain(|known| known.0 != store);
-        comparison.digests.push((store, digest));
-        let has_digest = |member: Member| comparison.digests.iter().any(|known| known.0 == member.store);
+        comparison.digests.retain(|known| known.store != digest.store);
+        comparison.digests.push(digest);
+        let has_digest = |member: Member| comparison.digests.iter().any(|known| known.store == member.store);
         if !context.map.partitions[partition].iter_members().all(has_digest) {
             self.comparison = Some(comparison);
             return;
         }
-        comparison.diverged_store =
-            comparison.find_diverged_store().filter(|_| context.can_supersede_replicas());
-        let digests = std::mem::take(&mut comparison.digests);
-        self.has_digest_mismatch = digests.iter().any(|known| known.1 != digest);
+        let mut diverged_stores = comparison.list_diverged_stores();
+        let digests: Vec<_> = comparison.digests.iter().map(|known| (known.store, known.digest)).collect();
+        self.has_digest_mismatch = !diverged_stores.is_empty();
         if self.has_digest_mismatch {
             let (partition, version) = (partition.0, version.0);
             tracing::error!(partition, version, ?digests, "the members of a partition hold different data");
             context.count_event("replication_digest_mismatch");
+        } else if digests.len() >= REPLICA_COUNT {
+            self.confirm_copies(state, context, &comparison);
         }
         context.notify_server(Notification::Verified {
             partition,
             verification: Some(Verification { version, digests }),
         });
-        if comparison.diverged_store == Some(context.member.store) {
+        if !context.can_supersede_replicas() {
+            return;
+        }
+        if diverged_stores.contains(&context.member.store) {
+            diverged_stores.retain(|&store| store != context.member.store);
             self.stop_serving(state, context);
             state.mark_diverged(context, SupersessionReason::DigestMismatch);
             state.request_review(context);
-        } else if comparison.diverged_store.is_some() {
-            comparison.next_request_at = context.get_run_time();
+        }
+        if !diverged_stores.is_empty() {
+            (comparison.diverged_stores, comparison.next_request_at) =
+                (diverged_stores, context.get_run_time());
             self.comparison = Some(comparison);
             state.request_tick(context);
+        }
+    }
+
+    /// Makes the copies in the unanimous `comparison` independent votes. The next comparison repeats a lost message.
+    fn confirm_copies(&self, state: &mut ReplicaState, context: &mut Context, comparison: &Comparison) {
+        let version = comparison.version;
+        state.confirm_copy(context, version);
+        for follower in self.iter_required() {
+            let store = context.peers[follower.peer].member.store;
+            if comparison.digests.iter().any(|known| known.store == store && known.is_unverified_copy) {
+                state.send_message(context, follower.peer, Message::DigestMatch { version });
+            }
         }
     }
 }

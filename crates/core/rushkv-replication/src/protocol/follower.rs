@@ -66,6 +66,7 @@ impl Follower {
             Message::SnapshotChunk(chunk) => self.handle_snapshot_chunk(state, context, &chunk),
             Message::SuccessionHint(hint) => self.prepare_promotion(state, context, hint),
             Message::DigestRequest { version } => self.handle_digest_request(state, context, version),
+            Message::DigestMatch { version } => state.confirm_copy(context, version),
             Message::DigestMismatch { version } => self.handle_digest_mismatch(state, context, version),
             _ => {}
         }

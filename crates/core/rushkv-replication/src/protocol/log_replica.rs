@@ -19,6 +19,7 @@ use super::state::ReplicaState;
 use crate::clock::RunTime;
 use crate::health::classifier::Health;
 use crate::settings::TICK_INTERVAL;
+use crate::snapshot::digest::record_origin;
 use crate::storage::catalog::LogStart;
 use crate::storage::shared_log::LogRecord;
 
@@ -81,6 +82,7 @@ impl ReplicaState {
         );
         context.count_event("replication_snapshot_attached");
         context.checkpoint.retire_replica(std::mem::replace(&mut self.id, id));
+        record_origin(&mut self.extensions, applied);
         (self.log_start, self.is_attaching) = (None, true);
         (self.applied_version, self.applying_version) = (applied.version, applied.version);
         self.log_generation = context.log.start_generation();

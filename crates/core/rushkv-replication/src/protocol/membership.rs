@@ -94,8 +94,12 @@ impl Primary {
         };
         let candidates =
             self.followers.iter().filter(|follower| follower.is_required() || is_level(follower));
-        let candidates: SmallVec<[_; 4]> =
+        let mut candidates: SmallVec<[_; 4]> =
             candidates.map(|follower| describe_candidate(follower, state, context)).collect();
+        // Such a backup may not know yet that it must not take over.
+        for candidate in candidates.iter_mut().filter(|candidate| self.is_diverged(candidate.member.store)) {
+            (candidate.health, candidate.is_prompt) = (Health::Unreachable, false);
+        }
         let joiners: SmallVec<[_; 4]> =
             self.followers.iter().map(|learner| is_current(learner, context)).collect();
         let is_future_successor = |learner: &Progress| {

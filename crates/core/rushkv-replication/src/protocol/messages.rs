@@ -78,12 +78,21 @@ pub(crate) enum Message<'a> {
     },
     /// See [`rushkv_clock::WallClock::get_disputed_time`]. It concerns no partition.
     DisputedTime(WallTime),
-    /// The follower's digest at `version` differs from those of two members that agree.
+    /// The follower's digest at `version` differs from another, and no two independent members confirm it.
     DigestMismatch {
         version: Version,
     },
     /// The receiver should check this store too. It concerns no partition.
     Suspicion(Suspicion),
+    /// From feature version 2 on, the [`Self::DigestReply`] of a [`crate::snapshot::digest::UnverifiedCopy`].
+    CopyDigestReply {
+        version: Version,
+        digest: u64,
+    },
+    /// Answers [`Self::CopyDigestReply`] if all of at least three members have the same digest at `version`.
+    DigestMatch {
+        version: Version,
+    },
 }
 
 /// A store that the sender has found unreachable.

@@ -3,7 +3,7 @@
 use rushkv_types::{EntryId, Instant, Version};
 use smallvec::SmallVec;
 
-use crate::snapshot::digest::Comparison;
+use crate::snapshot::digest::{Comparison, MemberDigest};
 
 use super::context::Context;
 use super::messages::Message;
@@ -192,7 +192,17 @@ impl Primary {
             }
             Message::SuccessorReady => self.handle_successor_ready(state, context, peer),
             Message::DigestReply { version, digest } => {
-                self.record_digest(state, context, context.peers[peer].member.store, version, digest);
+                let store = context.peers[peer].member.store;
+                let digest = digest.map(|digest| MemberDigest { store, digest, is_unverified_copy: false });
+                self.record_digest(state, context, version, digest);
+            }
+            Message::CopyDigestReply { version, digest } => {
+                let digest = MemberDigest {
+                    store: context.peers[peer].member.store,
+                    digest,
+                    is_unverified_copy: true,
+                };
+                self.record_digest(state, context, version, Some(digest));
             }
             _ => {}
         }

@@ -12,7 +12,7 @@ use super::peers::PeerIndex;
 use crate::clock::RunTime;
 use crate::cluster::manager_link::OpenProposal;
 use crate::health::backoff::Backoff;
-use crate::snapshot::digest::DigestState;
+use crate::snapshot::digest::{DigestState, record_origin};
 use crate::storage::catalog::LogStart;
 use crate::storage::entries::EntryLog;
 use crate::storage::shared_log::{LogRecord, SyncMark};
@@ -131,6 +131,7 @@ impl ReplicaState {
             self.release_data(context);
         }
         self.set_divergence(context, None);
+        record_origin(&mut self.extensions, applied);
         (self.id, self.recovery_epoch, self.log_start) = (id, recovery, None);
         self.restart_log(context, applied);
         let record =

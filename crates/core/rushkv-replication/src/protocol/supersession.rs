@@ -68,6 +68,15 @@ impl ReplicaState {
         points.any(|point| point.member.store == context.member.store && point.abandons_entry(entry))
     }
 
+    /// Returns whether this replica is obsolete, and has data that [`Self::release_data`] would keep.
+    pub fn has_obsolete_data(&self, context: &Context) -> bool {
+        context.can_supersede_replicas()
+            && context.map.find_configuration(self.partition).is_some()
+            && self.is_obsolete(context)
+            && (self.applying_version > Version::NONE
+                || has_writes(&self.log.collect_whole_writes(self.applying_version).0))
+    }
+
     /// Precedes the end of this replica, and deletes its engine keys unless they become a superseded replica.
     pub fn release_data(&mut self, context: &mut Context) {
         let is_obsolete = self.divergence.is_some() || self.is_obsolete(context);
@@ -154,6 +163,7 @@ impl ReplicaState {
         } else {
             tracing::warn!(?replica, "keeping a superseded replica; see `rushkv admin superseded`");
             context.count_event("replication_replica_superseded");
+            context.checkpoint.unstored_superseded_count += 1;
         }
         self.write_record(context, &LogRecord::Supersede(replica), &[]);
         context.checkpoint.superseded.push(update);

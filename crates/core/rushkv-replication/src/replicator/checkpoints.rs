@@ -11,6 +11,7 @@ use rushkv_types::{Duration, JobProgress, Version};
 use crate::clock::RunTime;
 use crate::jobs::Completion;
 use crate::protocol::context::Context;
+use crate::protocol::digest::DigestJob;
 use crate::protocol::progress::Progress;
 use crate::protocol::replica::Replica;
 use crate::protocol::roles::is_fully_replicated;
@@ -201,7 +202,7 @@ impl Replicator {
             let version = applied.version;
             if needs_digest {
                 let snapshot = snapshots.next().expect("each digest has a snapshot");
-                context.submit_digest_job(partition, id, version, snapshot);
+                context.submit_digest_job(DigestJob { partition, replica: id, version, snapshot });
             }
             let Some(replica) = self.replicas.get_mut(partition).filter(|replica| replica.state.id == id)
             else {
@@ -218,8 +219,9 @@ impl Replicator {
         }
         self.update_superseded(&checkpoint);
         self.trim_entries();
-        // The checkpoint now holds the last reference to most entries, and freeing them takes time.
-        self.context.submit_job(JobLane::Bulk, move |_| {
+        // The checkpoint now holds the last reference to most entries, and freeing them takes time. This lane
+        // frees them before it writes the next checkpoint, so they never accumulate.
+        self.context.submit_job(JobLane::EngineWrite, move |_| {
             drop(checkpoint);
             Completion::Released
         });

@@ -77,8 +77,12 @@ impl Replicator {
                     primary.handle_segment_read(state, context, attempt, result);
                 }
             }
-            Completion::DigestComputed { result: Err(error), .. } => context.fail_store(error),
+            Completion::DigestComputed { result: Err(error), .. } => {
+                context.finish_digest_job();
+                context.fail_store(error)
+            }
             Completion::DigestComputed { partition, replica: id, version, result: Ok(digest) } => {
+                context.finish_digest_job();
                 if let Some(replica) =
                     self.replicas.get_mut(partition).filter(|replica| replica.state.id == id)
                 {

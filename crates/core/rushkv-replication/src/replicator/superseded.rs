@@ -1,7 +1,9 @@
 //! The superseded replicas of a store, as its server and the operator see them.
 
 use rushkv_types::control::{Heartbeat, ReplicaPosition};
-use rushkv_types::superseded::{SalvagedReplicas, SupersededReplica, SupersededReplicas, SupersessionReason};
+use rushkv_types::superseded::{
+    ObsoleteReplicaCount, SalvagedReplicas, SupersededReplica, SupersededReplicas, SupersessionReason,
+};
 use rushkv_types::{EntryId, ReplicaId};
 
 use super::Replicator;
@@ -48,10 +50,18 @@ impl Replicator {
         (checkpoint.has_unbounded_damage, checkpoint.is_requested) = (true, true);
     }
 
-    /// Adds the salvaged replicas to `heartbeat`, and the superseded ones if it has a report.
+    /// Adds the salvaged replicas to `heartbeat`, and the superseded and obsolete ones if it has a report.
     pub(super) fn report_kept_replicas(&self, heartbeat: &mut Heartbeat) {
         if heartbeat.report.is_some() && self.iter_superseded().next().is_some() {
             heartbeat.extensions.set(&SupersededReplicas(self.iter_superseded().collect()));
+        }
+        if heartbeat.report.is_some() {
+            let obsolete =
+                self.replicas.iter().filter(|replica| replica.state.has_obsolete_data(&self.context));
+            let count = obsolete.count() + self.context.checkpoint.unstored_superseded_count;
+            if count > 0 {
+                heartbeat.extensions.set(&ObsoleteReplicaCount(count as u32));
+            }
         }
         let find_slots = |position: &ReplicaPosition| {
             Some((position.partition, self.replicas.get(position.partition)?.state.extensions.get().ok()??))
@@ -65,6 +75,11 @@ impl Replicator {
     /// Records the superseded replicas that the written `checkpoint` has added and deleted.
     pub(super) fn update_superseded(&mut self, checkpoint: &Checkpoint) {
         let context = &mut self.context;
+        let added_count =
+            checkpoint.superseded.iter().filter(|update| !update.replica.is_unconfirmed).count();
+        // The checkpoint of a start also has those of earlier runs.
+        context.checkpoint.unstored_superseded_count =
+            context.checkpoint.unstored_superseded_count.saturating_sub(added_count);
         let stored = &mut context.checkpoint.stored_superseded;
         let previous_count = stored.len();
         checkpoint.retired.iter().for_each(|id| _ = stored.remove(id));

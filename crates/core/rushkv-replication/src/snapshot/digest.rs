@@ -1,9 +1,11 @@
 //! The hash of a replica's data, and the state of its comparison with the other members.
 
 use crate::clock::RunTime;
+use rushkv_types::extension::{Extension, Extensions};
 use rushkv_types::storage::{Engine, StorageResult};
 use rushkv_types::storage::{REPLICA_PREFIX_BYTES, Scan, SnapshotId, get_replica_data_range};
-use rushkv_types::{ReplicaId, StoreId, Version};
+use rushkv_types::{EntryId, ReplicaId, StoreId, Version};
+use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::Xxh3Default;
 
 /// A replica's own part in a comparison.
@@ -32,25 +34,54 @@ impl DigestState {
     }
 }
 
+/// The extension of a replica that has come from a snapshot, and has not agreed with two other members since. It repeats
+/// any error of its source, so it is no vote for that source.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct UnverifiedCopy;
+
+impl Extension for UnverifiedCopy {
+    const TAG: &'static str = "unverified-copy";
+}
+
+/// Updates the `extensions` of a replica that starts from a snapshot at `applied`, or from nothing.
+pub(crate) fn record_origin(extensions: &mut Extensions, applied: EntryId) {
+    match applied.version {
+        Version::NONE => extensions.remove::<UnverifiedCopy>(),
+        _ => extensions.set(&UnverifiedCopy),
+    }
+}
+
+/// One member's answer in a comparison.
+#[derive(Clone, Copy)]
+pub(crate) struct MemberDigest {
+    pub store: StoreId,
+    pub digest: u64,
+    /// See [`UnverifiedCopy`].
+    pub is_unverified_copy: bool,
+}
+
 /// The primary's record of a comparison in progress.
 pub(crate) struct Comparison {
     pub version: Version,
-    pub digests: Vec<(StoreId, u64)>,
+    pub digests: Vec<MemberDigest>,
     pub started_at: RunTime,
     pub next_request_at: RunTime,
-    /// The comparison has ended, and continues until this backup, whose digest differs, is no longer a member.
-    pub diverged_store: Option<StoreId>,
+    /// The comparison has ended, and continues until these backups, whose data may be wrong, are no longer members.
+    pub diverged_stores: Vec<StoreId>,
 }
 
 impl Comparison {
-    /// Returns the only store whose digest differs, if at least two others agree.
-    pub fn find_diverged_store(&self) -> Option<StoreId> {
-        let is_outlier = |&&(store, digest): &&(StoreId, u64)| {
-            let others: Vec<_> =
-                self.digests.iter().filter(|other| other.0 != store).map(|other| other.1).collect();
-            others.len() >= 2 && others.iter().all(|&other| other == others[0] && other != digest)
+    /// Returns the stores whose data may be wrong. Only two independent votes for one digest clear the stores that have it.
+    pub fn list_diverged_stores(&self) -> Vec<StoreId> {
+        let is_confirmed = |member: &MemberDigest| {
+            let votes = self.digests.iter().filter(|other| !other.is_unverified_copy);
+            let (equal, differing): (Vec<&MemberDigest>, Vec<_>) =
+                votes.partition(|other| other.digest == member.digest);
+            equal.len() >= 2 && equal.len() > differing.len()
         };
-        self.digests.iter().find(is_outlier).map(|outlier| outlier.0)
+        let is_unanimous = self.digests.windows(2).all(|pair| pair[0].digest == pair[1].digest);
+        let diverged = self.digests.iter().filter(|member| !is_unanimous && !is_confirmed(member));
+        diverged.map(|member| member.store).collect()
     }
 }
 

@@ -75,6 +75,8 @@ pub(crate) struct CheckpointState {
     pub retired: Vec<ReplicaId>,
     /// The replicas that have been superseded since the last capture.
     pub superseded: Vec<SupersededUpdate>,
+    /// The number of superseded replicas that no checkpoint has stored yet, without the unconfirmed ones.
+    pub unstored_superseded_count: usize,
     pub stored_superseded: BTreeMap<ReplicaId, SupersededReplica>,
     pub captured_at: RunTime,
     /// The random percentage by which the limits of age and size are lowered for the next checkpoint. Without it,

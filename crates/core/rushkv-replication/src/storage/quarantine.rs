@@ -105,7 +105,7 @@ impl Quarantine {
         if has_superseded_replicas {
             tracing::error!(
                 "the damaged store has superseded replicas, so it is not emptied; run it as described below and export \
-                 them, or delete the file log/{SUPERSEDED_MARKER} and restart to discard them"
+                 them, or empty the data directory to discard them"
             );
         }
         tracing::warn!(

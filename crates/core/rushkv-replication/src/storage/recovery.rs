@@ -9,6 +9,7 @@ use rushkv_types::storage::{Scan, Storage, StorageError, StorageResult};
 use rushkv_types::superseded::{SupersededReplica, SupersessionReason};
 use rushkv_types::{ClusterId, ClusterVersions, EntryId, Epoch, PartitionId, ReplicaId, StoreId, Version};
 
+use crate::snapshot::digest::record_origin;
 use crate::storage::catalog::{
     LogStart, REPLICA_KEY_PREFIX, ReplicaRecord, STORE_KEY, StoreRecord, UNKNOWN_INCARNATION, decode_record,
     parse_replica_key,
@@ -125,13 +126,18 @@ impl RecoveredStore {
         })
     }
 
-    fn install_replica(&mut self, partition: PartitionId, replica: RecoveredReplica) -> StorageResult<()> {
+    fn install_replica(
+        &mut self,
+        partition: PartitionId,
+        mut replica: RecoveredReplica,
+    ) -> StorageResult<()> {
         let (id, applied) = (replica.id, replica.log.get_base());
         if applied.version > MAX_VERSION || self.replicas.values().any(|replica| replica.id == id) {
             let message =
                 format!("log record installs replica {id:?} twice, or at the invalid entry {applied:?}");
             return Err(StorageError::Corrupt(message));
         }
+        record_origin(&mut replica.extensions, applied);
         self.retired.retain(|&retired| retired != id);
         self.retired.extend(self.replicas.insert(partition, replica).map(|replica| replica.id));
         Ok(())

@@ -3,9 +3,9 @@
 use rushkv_manager::admin::{AdminReply, AdminRequest, RebuildOptions};
 use rushkv_sim::driver::{Device, Endpoint, SECOND};
 use rushkv_sim::plan::{FaultKind, Plan, Rollback};
-use rushkv_types::Epoch;
 use rushkv_types::storage::{WriteBatch, get_replica_prefix};
 use rushkv_types::superseded::SupersessionReason;
+use rushkv_types::{Epoch, PartitionId};
 
 use crate::harness::{CRASH, MANAGERS, POWER_LOSS, Script, run_adjusted_script, run_script};
 use crate::manager_rebuild::{
@@ -238,15 +238,128 @@ fn server_of_an_abandoned_history_supersedes_its_replica_and_rejoins() {
     });
 }
 
+/// Adds a key to the engine of `machine` that its log lacks.
+fn corrupt_replica(script: &mut Script, machine: Endpoint) {
+    let (mut batch, replica) = (WriteBatch::default(), script.get_replica(machine).replica);
+    batch.push_operation(&[&get_replica_prefix(replica), b"\0\0extra"], Some(b"value"));
+    script.simulation.world.machines[machine].device.get_engine().write_batch(&batch).unwrap();
+}
+
+fn has_open_primary(script: &Script) -> bool {
+    let cluster = &script.simulation.cluster;
+    let mut replicators = cluster.get_servers().filter_map(|server| cluster.get_replicator(server));
+    replicators.any(|replicator| replicator.is_serving(PartitionId::FIRST))
+}
+
+fn verify_partition(script: &mut Script) {
+    let session = script.open_session(script.get_primary());
+    script.send_lines(session, "RKV.VERIFY 0");
+    script.run_for(1_000);
+}
+
+/// Makes the member at `index` differ from the only other one, compares them, and returns the third, which is down.
+fn compare_two_differing_members(script: &mut Script, index: usize, downtime_ms: u64) -> Endpoint {
+    let members @ [_, _, third] = script.get_members();
+    script.inject_fault(&[third], CRASH, downtime_ms);
+    assert_eq!(script.execute_command("SET {s}:key acknowledged"), "OK");
+    script.simulation.ignore_replicas();
+    corrupt_replica(script, members[index]);
+    verify_partition(script);
+    assert_eq!(script.count_probe("replication_digest_mismatch"), 1);
+    script.assert_throughout(3_000, |script| !has_open_primary(script));
+    third
+}
+
+#[test]
+fn two_differing_members_stop_serving_until_the_third_has_caught_up() {
+    for index in [0, 1] {
+        let mut script = Script::start_cluster(1, |_| {});
+        let [first, second, _] = script.get_members();
+        let third = compare_two_differing_members(&mut script, index, 8_000);
+        assert_eq!(script.execute_command("GET {s}:key"), "acknowledged");
+        script.simulation.wait_for_health().unwrap();
+        verify_partition(&mut script);
+        assert_eq!(script.count_probe("replication_digest_mismatch"), 1);
+        let counts = [first, second, third].map(|machine| list_supersessions(&script, machine).len());
+        assert_eq!(counts, [1, 1, 0]);
+    }
+}
+
+#[test]
+fn forced_recovery_chooses_one_of_two_differing_members_and_keeps_the_other() {
+    let mut script = Script::start_cluster(1, |_| {});
+    let [first, second, _] = script.get_members();
+    let third = compare_two_differing_members(&mut script, 1, 600_000);
+    script.inject_fault(&[first, second], CRASH, 100);
+    script.assert_throughout(4_000, |script| !has_open_primary(script));
+    let server = script.simulation.world.machines[third].client_address.clone();
+    script.execute_admin_request(&AdminRequest::Remove { server });
+    let preview = AdminRequest::Recover { partitions: Vec::new(), accept_data_loss: false };
+    let AdminReply::Recovery { plan: Some(plan), .. } = script.execute_admin_request(&preview) else {
+        panic!("the preview has no plan");
+    };
+    script.simulation.is_data_loss_permitted = true;
+    script.execute_admin_request(&AdminRequest::ConfirmRecovery { partitions: Vec::new(), plan });
+    assert_eq!(script.execute_command("GET {s}:key"), "acknowledged");
+    script.wait_until(|script| list_supersessions(script, second) == [SupersessionReason::DigestMismatch]);
+}
+
+#[test]
+fn copy_is_no_vote_for_its_source_until_three_members_have_agreed() {
+    for is_verified in [false, true] {
+        let mut script = Script::start_cluster(1, |plan| plan.tuning.checkpoint_interval_ms = 100);
+        let [_, _, third] = script.get_members();
+        script.run_load(500);
+        script.run_for(1_000);
+        script.inject_fault(&[third], POWER_LOSS, 50);
+        script.simulation.world.machines[third].device = Device::default();
+        script.run_for(2_000);
+        script.simulation.wait_for_health().unwrap();
+        if is_verified {
+            verify_partition(&mut script);
+            assert_eq!(script.count_probe("replication_copy_verified"), 1);
+        }
+        // The primary cannot tell this from an error of the other member, which the copy has repeated.
+        let outlier = script.list_members().into_iter().rfind(|&member| member != third).unwrap();
+        script.simulation.ignore_replicas();
+        corrupt_replica(&mut script, outlier);
+        verify_partition(&mut script);
+        script.run_for(4_000);
+        assert_eq!(has_open_primary(&script), is_verified);
+        assert_eq!(list_supersessions(&script, outlier).len(), usize::from(is_verified));
+    }
+}
+
+#[test]
+fn digests_of_many_partitions_leave_a_worker_for_other_jobs() {
+    let mut script = Script::start_cluster(1, |plan| plan.topology.partition_count = 16);
+    let primary = script.get_primary();
+    let store = script.get_configuration().primary.store;
+    let map = &script.simulation.cluster.map;
+    let partitions: Vec<_> = map
+        .iter_partition_ids()
+        .filter(|&partition| map.partitions[partition].primary.store == store)
+        .collect();
+    let sessions: Vec<_> = partitions.iter().map(|_| script.open_session(primary)).collect();
+    script.simulation.world.machines[primary].bulk_job_delay = SECOND / 2;
+    for (partition, &session) in partitions.iter().zip(&sessions) {
+        script.send_lines(session, &format!("RKV.VERIFY {partition}"));
+    }
+    for session in sessions {
+        let reply = script.read_session_text(session);
+        assert!(reply.contains("digests"), "{reply}");
+    }
+    assert!(script.count_probe("replication_digest_queued") as usize >= partitions.len() - 2);
+}
+
 #[test]
 fn member_whose_digest_differs_from_two_equal_ones_leaves_and_keeps_its_data() {
     for (seed, index) in [(1, 0), (2, 0), (3, 1), (4, 2)] {
         let mut script = Script::start_cluster(seed, |plan| plan.tuning.digest_interval_ms = 1_000);
         let member = script.get_members()[index];
         script.simulation.ignore_replicas();
-        let (mut batch, replica) = (WriteBatch::default(), script.get_replica(member).replica);
-        batch.push_operation(&[&get_replica_prefix(replica), b"\0\0extra"], Some(b"value"));
-        script.simulation.world.machines[member].device.get_engine().write_batch(&batch).unwrap();
+        let replica = script.get_replica(member).replica;
+        corrupt_replica(&mut script, member);
         script.set_load_enabled(seed % 2 == 0);
         script.wait_for_probe("replication_replica_diverged");
         script.wait_until(|script| {

@@ -1,13 +1,13 @@
 //! Replicas whose partition has continued without their writes.
 
 use rushkv_manager::admin::{AdminReply, AdminRequest, ClusterStatus, SupersededStatus};
-use rushkv_replication::{DAMAGED_MARKER, mark_damage};
+use rushkv_replication::{DAMAGED_MARKER, SUPERSEDED_MARKER, mark_damage};
 use rushkv_resp::parse_reply;
-use rushkv_sim::driver::Endpoint;
+use rushkv_sim::driver::{Device, Endpoint};
 use rushkv_sim::plan::{FaultKind, Plan};
-use rushkv_types::ReplicaId;
 use rushkv_types::storage::{Scan, StorageError, get_replica_range};
 use rushkv_types::superseded::{RecoveryPoints, SupersessionReason};
+use rushkv_types::{PartitionId, ReplicaId};
 
 use crate::harness::{MANAGERS, POWER_LOSS, Script, run_script};
 
@@ -281,4 +281,61 @@ fn failovers_and_restarts_under_load_supersede_nothing() {
         assert!(fetch_status(script).superseded.is_empty());
         assert!(script.get_configuration().extensions.get::<RecoveryPoints>().unwrap().is_none());
     });
+}
+
+/// Restarts `machine` with a damaged table, and requires that it is not emptied.
+#[track_caller]
+fn assert_damaged_store_is_kept(script: &mut Script, machine: Endpoint) {
+    let error = StorageError::DamagedTable("a checksum differs".to_owned());
+    mark_damage(&script.simulation.world.machines[machine].device, &error);
+    script.run_for(15_000);
+    assert_eq!(script.count_probe("replication_damaged_store_released"), 0);
+    let warnings = fetch_status(script).warnings;
+    assert!(warnings.iter().any(|warning| warning.contains("are not emptied")), "{warnings:?}");
+}
+
+#[test]
+fn damaged_store_with_a_superseded_replica_is_kept_without_its_marker() {
+    let mut script = Script::start_cluster(1, |_| {});
+    let third = lose_write_to_two_old_disks(&mut script, true);
+    wait_for_superseded(&mut script, third);
+    script.wait_until(|script| script.is_verified_member(third));
+    script.inject_fault(&[third], POWER_LOSS, 100);
+    let disk = script.simulation.world.machines[third].device.get_storage().disk;
+    disk.remove_file(SUPERSEDED_MARKER).and_then(|()| disk.sync_directory()).unwrap();
+    assert_damaged_store_is_kept(&mut script, third);
+}
+
+#[test]
+fn damaged_former_member_is_kept_after_a_forced_recovery() {
+    let mut script = Script::start_cluster(1, |_| {});
+    let [primary, backup, evicted] = script.get_members();
+    script.execute_command("SET {s}:k acknowledged");
+    script.inject_fault(&[evicted], POWER_LOSS, 12_000);
+    script.execute_command("SET {s}:later 1");
+    script.inject_fault(&[primary, backup], POWER_LOSS, 100);
+    for machine in [primary, backup] {
+        script.simulation.world.machines[machine].device = Device::default();
+    }
+    script.run_for(2_000);
+    script.simulation.accept_data_loss(PartitionId::FIRST).unwrap();
+    assert_damaged_store_is_kept(&mut script, evicted);
+}
+
+#[test]
+fn obsolete_replica_prevents_the_removal_of_its_server_before_it_is_superseded() {
+    let mut script = Script::start_cluster(1, |plan| plan.topology.server_count = 4);
+    let third = lose_write_to_two_old_disks(&mut script, true);
+    let others: Vec<_> = script.simulation.cluster.get_servers().filter(|&server| server != third).collect();
+    // Without a copy from the others, the replica is not replaced.
+    script.cut_link(&[third], &others, 600_000);
+    script.wait_for_probe("replication_replica_diverged");
+    script.run_for(1_500);
+    assert_eq!(count_superseded(&script, third), 0);
+    let server = script.simulation.world.machines[third].client_address.clone();
+    let reply = script.execute_admin_request(&AdminRequest::Remove { server });
+    assert!(
+        matches!(&reply, AdminReply::Error { message } if message.contains("1 superseded replicas")),
+        "{reply:?}"
+    );
 }
