@@ -32,11 +32,12 @@ impl Environment {
         if width_ms > MAX_CLOCK_SKEW_MS + CLOCK_ROUNDING_ERROR_MS { width_ms } else { 0 }
     }
 
-    /// Returns whether `deadline` has passed, unless it lies in the doubt.
+    /// Returns whether `deadline` has passed, unless it lies in the doubt or the time is unconfirmed.
     #[inline]
     pub(crate) fn has_passed(&self, deadline: Option<WallTime>) -> Result<bool> {
         match deadline {
             Some(deadline) if deadline <= self.now => Ok(true),
+            Some(_) if self.is_time_unconfirmed => Err(Failure::DoubtfulTime),
             Some(deadline) if deadline <= self.latest_wall_time && self.get_doubt_ms() > 0 => {
                 Err(Failure::DoubtfulTime)
             }

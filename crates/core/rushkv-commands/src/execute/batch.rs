@@ -83,7 +83,8 @@ impl Execution<'_> {
                     self.continue_purges(&error, step)?;
                     self.reply.write_error(error);
                 }
-                Err(Abort::DoubtfulTime) if executed_count > 0 => {
+                // A confirmation takes less time than a second request for the remaining steps.
+                Err(Abort::DoubtfulTime) if executed_count > 0 && !self.environment.is_time_unconfirmed => {
                     self.undo_step(mark);
                     break;
                 }

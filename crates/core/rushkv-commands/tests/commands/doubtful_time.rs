@@ -98,3 +98,26 @@ fn durations_that_count_from_a_timestamp_in_the_doubt_do_not_end_early() {
         ("XCLAIM s g third 100 1 2 JUSTID", "*2 $3 1-0 $3 2-0"),
     ]);
 }
+
+#[test]
+fn unconfirmed_time_delays_only_requests_that_depend_on_a_future_deadline() {
+    for (line, expected) in [
+        ("RPUSH list b", ""),
+        ("PERSIST far", ""),
+        ("SET far w KEEPTTL", ""),
+        ("PEXPIREAT far 90000", ""),
+        ("RENAME far other", ""),
+        ("HPERSIST hash FIELDS 1 f", ""),
+        ("HINCRBY hash f 1", ""),
+        ("SET far w", "+OK"),
+        ("APPEND past w", ":1"),
+        ("APPEND plain w", ":2"),
+        ("PEXPIREAT plain 90000", ":1"),
+    ] {
+        let mut partition = create_partition();
+        partition.latest_wall_time = partition.now;
+        assert_eq!(partition.run_line("HSETEX hash PXAT 45000 FIELDS 1 f 1"), ":1");
+        partition.is_time_unconfirmed = true;
+        assert_eq!(partition.run_line(line), expected, "{line}");
+    }
+}

@@ -32,6 +32,7 @@ pub struct Partition {
     pub now: WallTime,
     pub latest_wall_time: WallTime,
     pub is_doubt_new: bool,
+    pub is_time_unconfirmed: bool,
     pub receives_events: bool,
     pub partition_time: WallTime,
     pub version: Version,
@@ -118,6 +119,7 @@ impl Partition {
         let environment = Environment {
             latest_wall_time: self.latest_wall_time,
             is_doubt_new: self.is_doubt_new,
+            is_time_unconfirmed: self.is_time_unconfirmed,
             now: self.now,
             partition_time: self.partition_time,
             next_version: self.version + 1,

@@ -6,7 +6,6 @@ use rushkv_types::driver::{Job, JobLane};
 use rushkv_types::storage::{Storage, StorageError};
 use rushkv_types::{ClusterMap, Duration, FeatureVersion, Instant, Member, PartitionId, Random, ReplicaId};
 
-use super::digest::DigestQueue;
 use super::peers::{PeerIndex, Peers};
 use super::read_states::ReadStates;
 use super::watch_list::WatchList;
@@ -16,6 +15,7 @@ use crate::cluster::manager_link::ManagerLink;
 use crate::health::server::ServerHealth;
 use crate::jobs::Completion;
 use crate::memory_use::MemoryUse;
+use crate::snapshot::digest::DigestQueue;
 use crate::snapshot::incoming::PieceQueue;
 use crate::snapshot::pacing::CopyScheduler;
 use crate::start_pacing::{COPY_INTERVAL, SWAP_INTERVAL, StartPacer};

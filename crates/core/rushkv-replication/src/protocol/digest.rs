@@ -7,14 +7,9 @@
 //! one from a remaining member supersedes its data. If none remains, the partition waits for a replica that can catch up
 //! from the log, or for a forced recovery.
 
-use std::collections::VecDeque;
-
 use rushkv_types::driver::JobLane;
-use rushkv_types::storage::SnapshotId;
 use rushkv_types::superseded::SupersessionReason;
-use rushkv_types::{
-    Duration, FeatureVersion, Member, PartitionId, REPLICA_COUNT, ReplicaId, StoreId, Version,
-};
+use rushkv_types::{Duration, FeatureVersion, Member, REPLICA_COUNT, StoreId, Version};
 
 use super::context::Context;
 use super::follower::Follower;
@@ -23,7 +18,8 @@ use super::primary::Primary;
 use super::replica::{Replica, Role};
 use super::state::ReplicaState;
 use crate::jobs::Completion;
-use crate::snapshot::digest::{Comparison, DigestState, MemberDigest, UnverifiedCopy, compute_digest};
+use crate::snapshot::digest::{Comparison, DigestJob, DigestState, MemberDigest, compute_digest};
+use crate::storage::copy_origin::UnverifiedCopy;
 use crate::{Notification, Verification};
 
 const REQUEST_INTERVAL: Duration = Duration::from_millis(200);
@@ -33,21 +29,6 @@ pub const COMPARISON_TIMEOUT: Duration = Duration::from_secs(120);
 const COMMIT_TIMEOUT: Duration = Duration::from_secs(10);
 /// A digest occupies a worker of [`JobLane::Bulk`] for a whole replica, so one of its three workers stays free for short jobs.
 const MAX_RUNNING_DIGESTS: usize = 2;
-
-/// The digest of `replica` at `version`, from `snapshot`.
-pub(crate) struct DigestJob {
-    pub partition: PartitionId,
-    pub replica: ReplicaId,
-    pub version: Version,
-    pub snapshot: SnapshotId,
-}
-
-/// The digests of a server that run or wait for a worker.
-#[derive(Default)]
-pub(crate) struct DigestQueue {
-    waiting_jobs: VecDeque<DigestJob>,
-    running_count: usize,
-}
 
 impl Context {
     pub fn submit_digest_job(&mut self, job: DigestJob) {

@@ -19,8 +19,8 @@ use super::state::ReplicaState;
 use crate::clock::RunTime;
 use crate::health::classifier::Health;
 use crate::settings::TICK_INTERVAL;
-use crate::snapshot::digest::record_origin;
 use crate::storage::catalog::LogStart;
+use crate::storage::copy_origin::record_origin;
 use crate::storage::shared_log::LogRecord;
 
 /// Writes are admitted at the rate that would use up the free space of a log replica within this time.

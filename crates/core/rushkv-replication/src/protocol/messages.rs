@@ -84,7 +84,7 @@ pub(crate) enum Message<'a> {
     },
     /// The receiver should check this store too. It concerns no partition.
     Suspicion(Suspicion),
-    /// From feature version 2 on, the [`Self::DigestReply`] of a [`crate::snapshot::digest::UnverifiedCopy`].
+    /// From feature version 2 on, the [`Self::DigestReply`] of a [`crate::storage::copy_origin::UnverifiedCopy`].
     CopyDigestReply {
         version: Version,
         digest: u64,

@@ -8,7 +8,7 @@ use rushkv_types::{Duration, Epoch, Instant, ManagerInstant, PartitionId, WallTi
 
 use crate::protocol::context::Context;
 use crate::protocol::messages::{Envelope, Message};
-use crate::{ClockStop, Notification, Replicator};
+use crate::{Arrival, ClockStop, Notification, Replicator};
 
 /// The longest wait of a request for the clock of the manager.
 const MANAGER_CLOCK_TIMEOUT: Duration = Duration::from_millis(100);
@@ -16,6 +16,14 @@ const MANAGER_CLOCK_TIMEOUT: Duration = Duration::from_millis(100);
 const MAX_DOUBT_SAMPLE_AGE: Duration = Duration::from_millis(45);
 
 impl Replicator {
+    /// Returns whether every required follower of `partition` has answered a frame from after `arrival`. It probes none.
+    #[inline]
+    pub fn is_time_confirmed(&self, partition: PartitionId, arrival: Arrival) -> bool {
+        let primary = self.replicas.get(partition).and_then(|replica| replica.as_primary());
+        let mut followers = primary.expect("a served partition has a primary").iter_required();
+        followers.all(|follower| self.context.peers[follower.peer].monitor.has_answered_since(arrival.time))
+    }
+
     /// Returns whether the backups of a served partition and a working manager have answered a frame from after `time`, and
     /// otherwise asks them. [`Notification::ClockStopped`] precedes a true result if their clocks show a stop.
     pub fn compare_clocks(&mut self, partition: PartitionId, time: Instant) -> bool {

@@ -1,11 +1,11 @@
 //! The hash of a replica's data, and the state of its comparison with the other members.
 
+use std::collections::VecDeque;
+
 use crate::clock::RunTime;
-use rushkv_types::extension::{Extension, Extensions};
 use rushkv_types::storage::{Engine, StorageResult};
 use rushkv_types::storage::{REPLICA_PREFIX_BYTES, Scan, SnapshotId, get_replica_data_range};
-use rushkv_types::{EntryId, ReplicaId, StoreId, Version};
-use serde::{Deserialize, Serialize};
+use rushkv_types::{PartitionId, ReplicaId, StoreId, Version};
 use xxhash_rust::xxh3::Xxh3Default;
 
 /// A replica's own part in a comparison.
@@ -34,21 +34,19 @@ impl DigestState {
     }
 }
 
-/// The extension of a replica that has come from a snapshot, and has not agreed with two other members since. It repeats
-/// any error of its source, so it is no vote for that source.
-#[derive(Serialize, Deserialize)]
-pub(crate) struct UnverifiedCopy;
-
-impl Extension for UnverifiedCopy {
-    const TAG: &'static str = "unverified-copy";
+/// The digest of `replica` at `version`, from `snapshot`.
+pub(crate) struct DigestJob {
+    pub partition: PartitionId,
+    pub replica: ReplicaId,
+    pub version: Version,
+    pub snapshot: SnapshotId,
 }
 
-/// Updates the `extensions` of a replica that starts from a snapshot at `applied`, or from nothing.
-pub(crate) fn record_origin(extensions: &mut Extensions, applied: EntryId) {
-    match applied.version {
-        Version::NONE => extensions.remove::<UnverifiedCopy>(),
-        _ => extensions.set(&UnverifiedCopy),
-    }
+/// The digests of a server that run or wait for a worker.
+#[derive(Default)]
+pub(crate) struct DigestQueue {
+    pub waiting_jobs: VecDeque<DigestJob>,
+    pub running_count: usize,
 }
 
 /// One member's answer in a comparison.
@@ -56,7 +54,7 @@ pub(crate) fn record_origin(extensions: &mut Extensions, applied: EntryId) {
 pub(crate) struct MemberDigest {
     pub store: StoreId,
     pub digest: u64,
-    /// See [`UnverifiedCopy`].
+    /// See [`crate::storage::copy_origin::UnverifiedCopy`].
     pub is_unverified_copy: bool,
 }
 

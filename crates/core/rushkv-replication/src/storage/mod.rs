@@ -4,6 +4,7 @@ pub(crate) mod catalog;
 pub(crate) mod catalog_copy;
 pub(crate) mod checkpoint;
 pub(crate) mod checkpoint_schedule;
+pub(crate) mod copy_origin;
 pub(crate) mod entries;
 pub(crate) mod quarantine;
 pub(crate) mod recovery;

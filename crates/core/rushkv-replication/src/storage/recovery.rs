@@ -9,11 +9,11 @@ use rushkv_types::storage::{Scan, Storage, StorageError, StorageResult};
 use rushkv_types::superseded::{SupersededReplica, SupersessionReason};
 use rushkv_types::{ClusterId, ClusterVersions, EntryId, Epoch, PartitionId, ReplicaId, StoreId, Version};
 
-use crate::snapshot::digest::record_origin;
 use crate::storage::catalog::{
     LogStart, REPLICA_KEY_PREFIX, ReplicaRecord, STORE_KEY, StoreRecord, UNKNOWN_INCARNATION, decode_record,
     parse_replica_key,
 };
+use crate::storage::copy_origin::record_origin;
 use crate::storage::entries::{EntryLog, EntryRange, MAX_VERSION};
 use crate::storage::shared_log::LogRecord;
 use crate::storage::stored_map::StoredMap;

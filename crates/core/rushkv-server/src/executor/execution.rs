@@ -400,11 +400,10 @@ impl Server {
         let is_job_deferred = reply_limit.is_some() && request.is_write();
         let mut call = Call {
             write_reply_limit_bytes: reply_limit,
-            ticket: header.ticket,
             // The write that wakes a blocked request is still pending.
             sees_pending: sees_pending || blocking_mode != BlockingMode::Disabled,
             allows_long_request: header.has_passed_long_queue && !is_job_deferred,
-            ..self.create_call(partition)
+            ..self.create_request_call(header, request.is_write())
         };
         let mut needs_version = request.is_write();
         let full_disk_error = self.describe_full_disk(original);
@@ -441,6 +440,7 @@ impl Server {
                 Outcome::Waiting(ticket) => return Some(Wait::Load(ticket)),
                 Outcome::LongRequestRefused if header.has_passed_long_queue => return Some(Wait::Memory),
                 Outcome::LongRequestRefused => return Some(Wait::LongQueue(partition)),
+                Outcome::DoubtfulTime if call.is_time_unconfirmed => return self.confirm_time(host, header),
                 Outcome::DoubtfulTime => return self.hold_doubtful_request(host, header),
                 Outcome::Write(payload) => {
                     let entry = append_write(&mut self.replicator, partition, payload, batch_versions);
@@ -544,6 +544,14 @@ impl Server {
         true
     }
 
+    /// Returns the call for an attempt of the request of `header`. The time of a read is confirmed after its execution.
+    #[inline]
+    fn create_request_call(&self, header: &RequestHeader, is_write: bool) -> Call {
+        let is_time_unconfirmed =
+            is_write && !self.replicator.is_time_confirmed(header.partition, header.ready_at);
+        Call { ticket: header.ticket, is_time_unconfirmed, ..self.create_call(header.partition) }
+    }
+
     #[inline]
     pub(crate) fn create_call(&self, partition: PartitionId) -> Call {
         let clock = self.replicator.get_wall_clock();
@@ -554,6 +562,7 @@ impl Server {
             wall_time: clock.get_earliest_time(self.now),
             latest_wall_time: clock.get_latest_time(self.now),
             is_doubt_new: clock.get_doubt() == Doubt::New,
+            is_time_unconfirmed: false,
             ticket: None,
             sees_pending: false,
             allows_long_request: false,

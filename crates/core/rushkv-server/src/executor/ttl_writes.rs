@@ -1,11 +1,13 @@
-//! Writes that may start a TTL, and therefore wait for a round trip to the backups.
+//! Writes that may start a TTL or that depend on a future deadline, and therefore wait for a round trip to the backups.
 //!
 //! Only the backups' clocks can show that both local clocks have stopped. The writes of all partitions with the same backups
 //! share one queue, so the wait needs no replica. That queue only decides when a write is attempted again: each attempt checks
 //! the round trip for its own partition. See `journal/ttl-round-trip.md`.
 
+use rushkv_types::driver::Host;
+
 use crate::Server;
-use crate::executor::request::Request;
+use crate::executor::request::{Request, RequestHeader};
 use crate::executor::waiting::Wait;
 
 impl Server {
@@ -15,10 +17,28 @@ impl Server {
         &mut self,
         Request { header, commands, .. }: &Request<'_>,
     ) -> Option<Wait> {
-        let (partition, arrival) = (header.partition, header.ready_at);
         if !commands.iter().any(|command| command.is_write() && command.may_start_ttl()) {
             return None;
         }
+        self.await_round_trip(header)
+    }
+
+    /// Returns the reason to wait for a write whose execution has met a future deadline while the time was unconfirmed.
+    pub(crate) fn confirm_time(&mut self, host: &mut dyn Host, header: &RequestHeader) -> Option<Wait> {
+        host.count_event("server_deadline_awaits_round_trip");
+        let wait = self.await_round_trip(header).expect("a required follower has not answered");
+        // After a load, the write follows later arrivals in its queue, and `request_round_trips` considers only the last.
+        if let Wait::RoundTrip(group) = wait {
+            let now = self.replicator.get_arrival(self.now);
+            self.replicator.request_round_trip(group, now);
+        }
+        Some(wait)
+    }
+
+    /// Returns the reason to wait unless the backups have confirmed the time since the arrival of the request of `header`.
+    #[inline]
+    fn await_round_trip(&mut self, header: &RequestHeader) -> Option<Wait> {
+        let (partition, arrival) = (header.partition, header.ready_at);
         match self.replicator.find_read_group(partition, arrival) {
             Some(group) if !self.replicator.has_group_answered(group, arrival) => {
                 Some(Wait::RoundTrip(group))

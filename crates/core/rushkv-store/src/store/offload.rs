@@ -82,6 +82,8 @@ pub(crate) struct Execution {
     reply_version: Version,
     publications: Vec<Publication>,
     is_time_doubtful: bool,
+    /// The doubt may have ended with a confirmation of the time.
+    needs_confirmed_time: bool,
     /// The newest pending write that the request read, or 0.
     dependency: Version,
     /// The last write at the time of the execution.
@@ -100,6 +102,7 @@ impl Execution {
             reply: Vec::new(),
             reply_version: Version::NONE,
             is_time_doubtful: false,
+            needs_confirmed_time: false,
             dependency: Version::NONE,
             written_version,
             first_ignored_version: None,
@@ -210,6 +213,7 @@ impl OffloadedRequest {
             reply_version: outcome.version,
             publications: mutations.take_publications(),
             is_time_doubtful: outcome.is_time_doubtful,
+            needs_confirmed_time: outcome.is_time_doubtful && self.environment.is_time_unconfirmed,
             dependency,
             written_version: self.written_version,
             first_ignored_version,
@@ -388,6 +392,7 @@ impl Store {
             .get(&call.partition)
             .is_some_and(|write| write.is_continued_by(ticket, call.next_version));
         let is_current = execution.written_version == partition.written_version
+            && (call.is_time_unconfirmed || !execution.needs_confirmed_time)
             && execution
                 .first_ignored_version
                 .is_none_or(|version| !call.sees_pending && partition.committed_version < version);

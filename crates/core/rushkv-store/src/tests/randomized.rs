@@ -210,13 +210,13 @@ impl Simulation {
         let run_model_at = |version: Version, time_version: Version, next_version: Version| {
             let environment = Environment {
                 latest_wall_time: 0,
-                is_doubt_new: false,
                 now: call.wall_time.max(models[time_version.0 as usize].time),
                 partition_time: models[committed_version.0 as usize].time,
                 next_version,
                 version_offset: 0,
                 feature_version: rushkv_types::FeatureVersion::LATEST,
                 seed: 0,
+                ..Environment::default()
             };
             let (model, mut reply, mut mutations) =
                 (&models[version.0 as usize], Vec::new(), MutationBuffer::default());

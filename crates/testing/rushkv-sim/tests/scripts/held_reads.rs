@@ -33,3 +33,39 @@ fn held_reply_shows_no_key_that_has_expired_during_a_stop_of_both_clocks() {
         assert_eq!(script.execute_in_session(session, "GET {held}"), "null");
     });
 }
+
+#[test]
+fn write_uses_no_key_that_has_expired_during_a_stop_of_both_clocks() {
+    for (command, expected_reply, expected_value) in
+        [("INCR {held}", "1", "1"), ("PERSIST {held}", "0", "null")]
+    {
+        run_script(|script| {
+            let [primary, first, second] = script.get_members();
+            let session = script.open_session(primary);
+            assert_eq!(script.execute_in_session(session, "SET {held} 100 PX 1000"), "OK");
+            script.inject_fault(&MANAGERS, FaultKind::Freeze, 3_000);
+            // The write precedes the frames that show the stop.
+            script.impair_link(&[first, second], &[primary], LinkEffect::Hold, 2_005);
+            script.inject_fault(&[primary], FaultKind::Suspend, 2_000);
+            script.run_for(100);
+            script.simulation.world.clocks[primary].wall_offset_ms -= 2_000;
+            assert_eq!(script.execute_in_session(session, command), expected_reply);
+            assert_eq!(script.execute_in_session(session, "GET {held}"), expected_value);
+        });
+    }
+}
+
+#[test]
+fn only_a_write_that_depends_on_a_deadline_waits_for_a_round_trip() {
+    run_script(|script| {
+        let session = script.open_session(script.get_primary());
+        let initial_count = script.count_probe("server_deadline_awaits_round_trip");
+        for (command, expected_count) in
+            [("INCR {plain}", 0), ("SET {held} 1 EX 100", 0), ("INCR {held}", 1), ("SET {held} 1", 1)]
+        {
+            script.execute_in_session(session, command);
+            let count = script.count_probe("server_deadline_awaits_round_trip") - initial_count;
+            assert_eq!(count, expected_count, "{command}");
+        }
+    });
+}
