@@ -256,6 +256,29 @@ fn proxy_closes_its_subscribers_after_a_switchover_and_serves_new_ones_from_the_
 }
 
 #[test]
+fn first_subscription_after_a_switchover_goes_to_the_active_side() {
+    let [first, second] = start_pair();
+    let (_proxy, address) = start_proxy(&first);
+    attach_standby(&first, &second, "");
+    let _agent = Process(create_command(&first, &second, "replicate").spawn().unwrap());
+    wait_for_standby(&first, &second);
+    run_command(&first, &second, "switch").unwrap();
+    let mut publisher = PlainClient::connect(&address);
+    publisher.assert_replies(&[("PUBLISH news early", "0")]);
+    // A probe can time out on a busy machine. Each new proxy has no hub.
+    wait_until(TIMEOUT, || {
+        let (_proxy, address) = start_proxy(&first);
+        let mut subscriber = PlainClient::connect(&address);
+        subscriber.stream.write_all(b"SUBSCRIBE news\r\n").unwrap();
+        anyhow::ensure!(subscriber.read_reply().is_some(), "the proxy has closed the subscriber");
+        publisher.execute_command("PUBLISH news hello");
+        anyhow::ensure!(subscriber.read_reply().is_some(), "the subscriber has missed the message");
+        Ok(())
+    })
+    .unwrap();
+}
+
+#[test]
 fn servers_of_the_standby_close_their_subscribers() {
     let [first, second] = start_pair();
     attach_standby(&first, &second, "");
