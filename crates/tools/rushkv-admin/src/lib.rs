@@ -140,6 +140,9 @@ enum AdminCommand {
         /// Only checks the backup. No cluster is needed.
         #[arg(long)]
         check: bool,
+        /// Proceeds although wrong clocks have left the time of a partition in the future.
+        #[arg(long)]
+        accept_early_expiry: bool,
     },
 }
 
@@ -157,7 +160,7 @@ enum BalanceAction {
 
 /// Runs `rushkv admin`. A restore from an archive needs `open_engine`.
 pub fn run_admin(arguments: AdminArguments, open_engine: rushkv_backup::OpenEngine) -> anyhow::Result<()> {
-    if let AdminCommand::Restore { options, check: true } = &arguments.command {
+    if let AdminCommand::Restore { options, check: true, .. } = &arguments.command {
         return rushkv_backup::check_backup(options, arguments.json);
     }
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
@@ -199,8 +202,8 @@ async fn run_subcommand(client: &AdminClient, command: AdminCommand, is_json: bo
             let action = action.unwrap_or(rushkv_backup::SupersededAction::List);
             return rushkv_backup::run_superseded(client, action, is_json).await;
         }
-        AdminCommand::Restore { options, .. } => {
-            return rushkv_backup::restore_backup(client, &options, is_json).await;
+        AdminCommand::Restore { options, accept_early_expiry, .. } => {
+            return rushkv_backup::restore_backup(client, &options, accept_early_expiry, is_json).await;
         }
         AdminCommand::Upgrade { action: upgrade::UpgradeAction::Finalize { timeout } } => {
             return operations::run_with_timeout(timeout, async |progress| {

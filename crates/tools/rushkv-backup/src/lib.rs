@@ -16,6 +16,7 @@ mod replay;
 mod restore;
 mod restore_runs;
 mod superseded;
+mod target_checks;
 mod workers;
 
 use std::num::NonZeroU8;

@@ -27,12 +27,14 @@ use super::lease::Lease;
 use super::rebuilder::{History, OpenEngine, Rebuilder};
 use super::restore::{Batch, SourceHistory, advance_versions};
 use super::restore_runs::{FixedResult, PROGRESS_KEY, RUNS_KEY, Run, is_reserved_key};
+use super::target_checks::{check_partitions, fetch_cluster_time};
 use super::workers::Workers;
 
 /// The number of key names in a summary.
 const MAX_LISTED_KEY_COUNT: usize = 10;
 /// The time beyond two intervals for which a restore waits for its own writes to be archived.
 const UPLOAD_TIMEOUT: Duration = Duration::from_secs(10);
+const MAX_CLOCK_SKEW_MS: u64 = 100;
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 /// The options of `admin archive restore`, except for its time.
@@ -52,6 +54,9 @@ pub struct RestoreOptions {
     /// Selects between the writes of two clusters with one id. It is needed only if the command says so.
     #[arg(long)]
     history: Option<History>,
+    /// Proceeds although wrong clocks have left the time of a partition in the future.
+    #[arg(long)]
+    accept_early_expiry: bool,
     /// Replaces the keys. Without it, the command only shows what it would replace.
     #[arg(long)]
     apply: bool,
@@ -196,7 +201,10 @@ pub async fn restore_archive(
         target_partition_count: status.partitions.len() as u32,
         is_target_the_source: source_cluster == status.cluster,
     };
-    restore.check_target().await.context("nothing was restored")?;
+    let target_partitions = restore.list_target_partitions().into_iter();
+    check_partitions(&restore.client, &status, target_partitions, options.accept_early_expiry)
+        .await
+        .context("nothing was restored")?;
 
     let selection = options.describe_selection();
     let slots = restore.partitions.iter().map(|&partition| restore.get_slots(partition)).collect();
@@ -241,17 +249,10 @@ impl Restore<'_> {
         Pin { cluster: self.source.archive.cluster, restore_id }
     }
 
-    /// Fails unless this cluster, and not its standby, serves all selected slots.
-    async fn check_target(&self) -> anyhow::Result<()> {
+    /// Returns the partitions of the target that have a selected slot.
+    fn list_target_partitions(&self) -> BTreeSet<PartitionId> {
         let slots = self.partitions.iter().flat_map(|&partition| self.get_slots(partition));
-        let partitions: BTreeSet<_> =
-            slots.map(|slot| get_partition(slot, self.target_partition_count)).collect();
-        let workers = Workers::for_partitions("connecting", Vec::from_iter(partitions), &self.options.limits);
-        let check_partition = async |client: &mut Client, partition| {
-            let result = async { Keyspace::open(client).await?.count_partition(partition).await };
-            result.await.map(drop).map_err(|error| anyhow!("the cluster does not serve it: {error}"))
-        };
-        workers.map_partitions(|| Client::new(self.client.get_config().clone()), check_partition).map(drop)
+        slots.map(|slot| get_partition(slot, self.target_partition_count)).collect()
     }
 
     /// Performs the restore. `policy` is that of the target's own archive.
@@ -347,12 +348,7 @@ impl Restore<'_> {
 
     /// Waits until the end of the archive has all writes of this restore, so that the same command would not restore a part of them.
     async fn wait_for_upload(&self, policy: ArchivePolicy) -> anyhow::Result<()> {
-        let reply = self.client.get_pool().execute_on_any(&["TIME"]).await?;
-        let seconds =
-            reply.as_array().and_then(|time| str::from_utf8(time.first()?.as_bytes()?).ok()?.parse().ok());
-        let min_time = seconds
-            .map(|seconds: WallTime| (seconds + 1) * 1_000)
-            .context("the reply to TIME is malformed")?;
+        let min_time = fetch_cluster_time(&self.client).await? + MAX_CLOCK_SKEW_MS;
         let (Archive { store, cluster, .. }, started_at) = (&self.source.archive, Instant::now());
         eprintln!("waiting until the archive has the restored keys");
         // An archive that the servers do not write, such as a copy, never gets them.

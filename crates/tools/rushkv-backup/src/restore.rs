@@ -1,7 +1,7 @@
 //! `admin restore`: checks a backup, then replays its commands through the native client.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
 use rushkv_cli_support::admin_client::AdminClient;
@@ -9,12 +9,14 @@ use rushkv_client::{Client, Request};
 use rushkv_proxy::Keyspace;
 use rushkv_resp::Reply;
 use rushkv_resp::limits::MAX_REQUEST_BYTES;
-use rushkv_types::{FeatureVersion, Slot, Version, WallTime, compute_slot, get_partition};
+use rushkv_types::{FeatureVersion, PartitionId, Slot, Version, WallTime, compute_slot, get_partition};
 use tokio::task::JoinSet;
 
 use super::create::{RETRY_TIMEOUT, is_rejected_by_earlier_release};
 use super::format::{Manifest, visit_commands};
+use super::lease::{Lease, MAX_RENEWAL_AGE};
 use super::replay::{CommandAdapter, is_error_harmless};
+use super::target_checks::check_partitions;
 use super::workers::Workers;
 use super::{BackupOptions, print_summary};
 
@@ -29,6 +31,8 @@ const BATCH_NAME_BYTES: usize = 8 << 20;
 /// The same for the restore of one slot, with room for its members. Each argument also counts as the overhead of an element.
 const ATOMIC_BATCH_NAME_BYTES: usize = rushkv_commands::MAX_MUTATION_BYTES - 2 * ATOMIC_BATCH_BYTES;
 const ELEMENT_OVERHEAD_BYTES: usize = 24;
+/// The space of deleted keys returns only after a checkpoint, so a write that a full disk refuses is repeated.
+const FULL_DISK_DELAY: Duration = Duration::from_secs(1);
 /// Exists in the target cluster from before the first write of a restore until after its last one.
 pub(super) const LOCK_KEY: &str = "rushkv:restore-in-progress";
 
@@ -53,6 +57,7 @@ fn check_files(options: &BackupOptions, manifest: &Manifest) -> anyhow::Result<(
 pub async fn restore_backup(
     client: &AdminClient,
     options: &BackupOptions,
+    accepts_early_expiry: bool,
     is_json: bool,
 ) -> anyhow::Result<()> {
     let manifest = Manifest::read_from(&options.directory)?;
@@ -65,6 +70,10 @@ pub async fn restore_backup(
     let mut config = client.add_serving_servers(&status).get_config().clone();
     (config.settings.call_timeout, config.settings.max_queue_delay) = (RETRY_TIMEOUT, Duration::MAX);
     let client = &AdminClient::new(config);
+    let partitions = status.partitions.iter().map(|partition| partition.id);
+    check_partitions(client, &status, partitions, accepts_early_expiry)
+        .await
+        .context("nothing was restored")?;
     // The first check fails early, and the second covers the time that reading the files takes.
     require_empty_cluster(client, 0).await?;
     check_files(options, &manifest).context("nothing was restored")?;
@@ -74,7 +83,7 @@ pub async fn restore_backup(
         may_be_retried: true,
     };
     advance_versions(client, status.partitions.len() as u32, source).await.context("nothing was restored")?;
-    lock_empty_cluster(client).await?;
+    let lease = lock_empty_cluster(client).await?;
 
     let (workers, config) =
         (Workers::new("restoring", manifest.partition_count, &options.limits), client.get_config());
@@ -87,9 +96,12 @@ pub async fn restore_backup(
         batch.send_commands(client, &workers).await
     };
     workers
-        .map_partitions(|| Client::new(config.clone()), restore_file)
+        .map_partitions(
+            || Client::new(config.clone()),
+            async |client, partition| lease.guard_writes(restore_file(client, partition)).await,
+        )
         .context("the restore is incomplete; empty the cluster before repeating it")?;
-    unlock_cluster(client).await.context("all keys were restored")?;
+    unlock_cluster(client, &lease).await.context("all keys were written")?;
     print_summary("restored", &options.directory, &manifest, is_json)
 }
 
@@ -110,15 +122,8 @@ pub(super) async fn advance_versions(
     source: SourceHistory,
 ) -> anyhow::Result<()> {
     let version = source.version.map_or(source.time.saturating_mul(1000), |version| version.0);
-    let mut partition_keys = BTreeMap::new();
-    for key in (0u64..).map(|index| index.to_string()) {
-        partition_keys.insert(get_partition(compute_slot(key.as_bytes()), partition_count), key);
-        if partition_keys.len() == partition_count as usize {
-            break;
-        }
-    }
     let (client, mut calls) = (Client::new(client.get_config().clone()), JoinSet::new());
-    for key in partition_keys.into_values() {
+    for key in find_partition_keys(partition_count).into_values() {
         let client = client.clone();
         calls.spawn(async move {
             let (version, time) = (version.to_string(), source.time.to_string());
@@ -136,22 +141,44 @@ pub(super) async fn advance_versions(
     calls.join_all().await.into_iter().collect::<Result<(), _>>().context("cannot advance the versions")
 }
 
+/// Returns the name of a key in each partition.
+pub(super) fn find_partition_keys(partition_count: u32) -> BTreeMap<PartitionId, String> {
+    let mut partition_keys = BTreeMap::new();
+    for key in (0u64..).map(|index| index.to_string()) {
+        partition_keys.insert(get_partition(compute_slot(key.as_bytes()), partition_count), key);
+        if partition_keys.len() == partition_count as usize {
+            break;
+        }
+    }
+    partition_keys
+}
+
 /// Creates [`LOCK_KEY`], which only one of several concurrent restores can do. Fails if the cluster has another key.
-async fn lock_empty_cluster(client: &AdminClient) -> anyhow::Result<()> {
+/// The lease shows whether a `FLUSHALL` has deleted it.
+async fn lock_empty_cluster(client: &AdminClient) -> anyhow::Result<Lease> {
     let reply = execute_command(client, &["SET", LOCK_KEY, "", "NX"]).await;
     let reply = reply.with_context(|| format!("cannot create the key {LOCK_KEY}; nothing was restored"))?;
     ensure!(
         reply.as_bytes() == Some(b"OK"),
         "the cluster is not empty: another restore has created the key {LOCK_KEY}; nothing was restored"
     );
-    let result = require_empty_cluster(client, 1).await;
+    let lease = Lease::create(client).await.context("nothing was restored")?;
+    // An earlier restore whose keys a `FLUSHALL` has just deleted may write for this long.
+    tokio::time::sleep(MAX_RENEWAL_AGE + MAX_RENEWAL_AGE / 4).await;
+    let result = require_empty_cluster(client, 2).await;
     if result.is_err() {
-        unlock_cluster(client).await.context("nothing was restored")?;
+        unlock_cluster(client, &lease).await.context("nothing was restored")?;
     }
-    result
+    result.map(|()| lease)
 }
 
-async fn unlock_cluster(client: &AdminClient) -> anyhow::Result<()> {
+/// Deletes [`LOCK_KEY`], unless that may belong to a later restore.
+async fn unlock_cluster(client: &AdminClient, lease: &Lease) -> anyhow::Result<()> {
+    let reply = execute_command(client, &["DEL", &lease.get_key()]).await?;
+    ensure!(
+        reply.as_integer() == Some(1),
+        "the cluster has been flushed during the restore; empty it, and start again"
+    );
     let reply = execute_command(client, &["DEL", LOCK_KEY]).await;
     reply.map(drop).with_context(|| format!("cannot delete the key {LOCK_KEY}"))
 }
@@ -241,7 +268,17 @@ impl Batch {
         }
         let request =
             Request { slot, is_write: true, is_transaction: true, commands: &commands, ..Request::default() };
-        let reply = client.submit_request(request).await?.decode_reply().context("the reply is malformed")?;
+        let started_at = Instant::now();
+        let reply = loop {
+            let reply =
+                client.submit_request(request).await?.decode_reply().context("the reply is malformed")?;
+            if !reply.as_error().is_some_and(|message| message.starts_with(b"OOM "))
+                || started_at.elapsed() > RETRY_TIMEOUT
+            {
+                break reply;
+            }
+            tokio::time::sleep(FULL_DISK_DELAY).await;
+        };
         let replies = reply.as_array().unwrap_or(std::slice::from_ref(&reply));
         if let Some(message) =
             replies.iter().filter_map(Reply::as_error).find(|message| !is_error_harmless(message))

@@ -277,8 +277,13 @@ fn feed_and_archive_of_a_standby_have_each_write_of_a_copied_batch() {
     }
     let (later_state, restore) =
         (read_users(&active), format!("archive restore {archive} --time {time} --apply"));
-    let message = standby.run_admin_line(&restore).unwrap_err().to_string();
-    assert!(message.contains("is served by cluster"), "{message}");
+    for command in [restore.replace(" --apply", ""), restore.clone()] {
+        let message = standby.run_admin_line(&command).unwrap_err().to_string();
+        assert!(
+            message.contains("does not serve partition") && message.contains("is served by cluster"),
+            "{message}"
+        );
+    }
     assert_eq!(read_users(&active), later_state);
     active.run_admin_line(&restore).unwrap();
     assert_eq!(read_users(&active), earlier_state);

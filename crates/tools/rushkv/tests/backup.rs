@@ -11,7 +11,8 @@ use std::process::{Child, Command, Stdio};
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use anyhow::ensure;
-use common::{BINARY, ClusterSettings, PlainClient, TIMEOUT, TestCluster, wait_until};
+use common::adjustable_clock::{restart_with_adjustable_clock, start_with_adjustable_clock};
+use common::{BINARY, ClusterSettings, PlainClient, Process, Role, TIMEOUT, TestCluster, wait_until};
 use rushkv_client::{Client, ClientConfig, Transaction};
 use rushkv_resp::{Reply, encode_request};
 use rushkv_types::{compute_slot, get_partition};
@@ -508,4 +509,68 @@ fn restored_cluster_reuses_no_version_of_its_source() {
         assert_eq!(reply.as_integer(), Some(2));
         assert!(write_key(&target, key) > version);
     }
+}
+
+#[test]
+fn restore_refuses_a_full_disk_and_a_partition_time_in_the_future() {
+    let (mut database, directory) = (Database::start(3, 1), tempfile::tempdir().unwrap());
+    database.execute_command(&["SET", "session", "1", "EX", "3600"]);
+    database.run_admin("backup", directory.path()).unwrap();
+    database.execute_command(&["DEL", "session"]);
+    let assert_refused = |database: &Database, expected: &str| {
+        let message = database.run_admin("restore", directory.path()).unwrap_err().to_string();
+        assert!(message.contains("nothing was restored") && message.contains(expected), "{message}");
+    };
+    for faults in [&["full-disk"][..], &[]] {
+        database.cluster.set_faults("server-0", faults).unwrap();
+        let check_disk = || {
+            ensure!(
+                database.cluster.fetch_status()?.partitions[0].has_full_disk != faults.is_empty(),
+                "not reported"
+            );
+            Ok(())
+        };
+        wait_until(TIMEOUT, check_disk).unwrap();
+        if !faults.is_empty() {
+            assert_refused(&database, "has a full disk");
+        }
+    }
+
+    let step_file = restart_with_adjustable_clock(&mut database.cluster);
+    let names =
+        [database.cluster.list_nodes(Role::Manager), database.cluster.list_nodes(Role::Server)].concat();
+    database.cluster.kill_nodes(&names).unwrap();
+    step_file.set_len(86_400).unwrap();
+    start_with_adjustable_clock(&mut database.cluster, &names);
+    database.execute_command(&["SET", "other", "1"]);
+    database.execute_command(&["DEL", "other"]);
+    database.cluster.kill_nodes(&names).unwrap();
+    step_file.set_len(0).unwrap();
+    start_with_adjustable_clock(&mut database.cluster, &names);
+    assert_refused(&database, "s ahead");
+}
+
+#[test]
+fn restore_stops_when_the_cluster_is_flushed() {
+    let (database, directory) = (Database::start(3, 1), tempfile::tempdir().unwrap());
+    let item = "v".repeat(64 << 10);
+    (0..200).for_each(|_| _ = database.execute_command(&["RPUSH", "list", &item]));
+    database.run_admin("backup", directory.path()).unwrap();
+    database.execute_command(&["DEL", "list"]);
+    let mut command = database.cluster.create_tool_command("admin");
+    command.args(["restore", "--max-rate=256KiB"]).arg(directory.path());
+    let mut process = Process(command.stderr(Stdio::null()).spawn().unwrap());
+    let check_list = || {
+        ensure!(database.execute_command(&["EXISTS", "list"]) == Reply::Integer(1), "the list is absent");
+        Ok(())
+    };
+    wait_until(TIMEOUT, check_list).unwrap();
+    let flush_cluster = || {
+        let primary = database.cluster.fetch_status()?.partitions.remove(0).primary;
+        let reply = PlainClient::connect(&primary).execute_command("FLUSHALL");
+        ensure!(reply == "OK", "{reply}");
+        Ok(())
+    };
+    wait_until(TIMEOUT, flush_cluster).unwrap();
+    assert!(!process.0.wait().unwrap().success());
 }

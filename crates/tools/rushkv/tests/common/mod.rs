@@ -2,6 +2,7 @@
 
 #![allow(dead_code, unused_imports, reason = "each test binary uses a part of the harness")]
 
+pub mod adjustable_clock;
 mod keys;
 pub mod late_reader;
 mod plain_client;
