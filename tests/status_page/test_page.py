@@ -49,6 +49,7 @@ def build_large_status(mock_addresses: list[str]) -> dict[str, Any]:
         partition |= {"problem": "has two members; a replacement is being copied", "full_copy_count": 2}
     for partition in partitions[37::400]:
         partition["copies"] = [{"receiver": addresses[5], "sent_bytes": 700 << 20}]
+    partitions[37]["copies"][0]["sent_bytes"] = 2 << 30
     partitions[299] |= {
         "is_serving": False,
         "is_unavailable": True,
@@ -62,6 +63,7 @@ def build_large_status(mock_addresses: list[str]) -> dict[str, Any]:
         "revision": 812,
         "healthy": False,
         "pending_moves": 21,
+        "postponed_moves": 58,
         "is_balance_paused": False,
         "manager_leader": "",
         "warnings": [MARKUP],
@@ -167,8 +169,9 @@ class StatusPageTest(unittest.TestCase):
             )
             with first.keep_stopped(), second.keep_stopped():
                 expect(page.locator("#health")).to_have_text("No status")
+                expect(page.locator("#error")).to_contain_text("Start the servers")
         expect(page.locator("#health")).to_have_text("Healthy")
-        expect(page.locator("#latency")).to_contain_text("started later")
+        expect(page.locator("#latency")).to_contain_text("3 servers started later, the last")
 
     def test_only_lasting_problems_show_and_they_last(self) -> None:
         cluster = self.enterContext(
@@ -235,6 +238,10 @@ class StatusPageTest(unittest.TestCase):
         expect(page.locator("#worst-step")).to_contain_text("100% server paused")
         expect(page.locator(".plot circle.event")).to_have_count(3)
         expect(page.locator("#copies tbody tr")).to_have_count(7)
+        expect(page.locator("#copies")).to_contain_text("2.0 GiB / ~2.0 GiB")
+        expect(page.locator("#totals")).to_contain_text(
+            re.compile(r"Failed requests, \d+ min0.*Pending moves79")
+        )
         for section in ["problems", "copies", "events", "managers", "servers", "worst-step"]:
             expect(page.locator(f"#{section}")).to_contain_text(MARKUP)
         title = f"Partition 299: not serving, primary {MARKUP}"
@@ -254,6 +261,7 @@ class StatusPageTest(unittest.TestCase):
         self.check_widths(page, "partitions")
         expect(page.locator("#partition-list tbody tr").first).to_contain_text("1,415")
         page.goto(f"{url}explain?time=noon")
+        expect(page.locator("input[name=time]")).to_have_value("noon")
         expect(page.locator("#health")).to_have_text("Request refused")
         page.goto(f"{url}explain?seconds=900")
         expect(page.locator("#causes tr").first).to_contain_text("server paused")

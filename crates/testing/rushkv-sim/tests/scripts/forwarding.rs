@@ -554,7 +554,7 @@ fn forwarded_script_runs_at_a_primary_that_lacks_it() {
         let (_, session) = start_forwarding(script);
         let digest = script.execute_in_session(session, "SCRIPT LOAD return(7)");
         let call = format!("EVALSHA {digest} 1 {{a}}");
-        assert_eq!(execute_pipeline(script, session, &format!("MULTI\n{call}\n{call}\nEXEC"))[3], "[7, 7]");
+        assert_eq!(execute_pipeline(script, session, &format!("MULTI\n{call}\n{call}\nEXEC"))[3], "[7,7]");
         let digest = script.execute_in_session(session, "SCRIPT LOAD return(8)");
         assert_eq!(script.execute_in_session(session, &format!("EVALSHA {digest} 1 {{a}}")), "8");
     });

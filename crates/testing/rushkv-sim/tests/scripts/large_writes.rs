@@ -283,6 +283,7 @@ fn long_script_of_an_idle_partition_runs_once() {
         let script = &mut Script::start_cluster(seed, |_| {});
         let primary = script.get_primary();
         let session = script.open_session(primary);
+        script.run_for(3_000);
         // It delays half of the jobs.
         let delay = FaultKind::DelayCompletions { class: JobClass::Read, job_count: 1 };
         script.inject_fault(&[primary], delay.clone(), 700);

@@ -153,8 +153,11 @@ pub fn list_gaps(latency: &ClusterLatency) -> Vec<String> {
     let late_servers =
         latency.servers.iter().filter(|server| server.recorded_since_ms > latency.period.start_ms);
     if let Some(server) = late_servers.clone().max_by_key(|server| server.recorded_since_ms) {
-        let (servers, time) = (name_servers(&server.address, late_servers.count()), server.recorded_since_ms);
-        gaps.push(format!("{servers} started later, at about {}", format_time(time, "%T")));
+        let (address, time) = (&server.address, format_time(server.recorded_since_ms, "%T"));
+        gaps.push(match late_servers.count() {
+            1 => format!("{address} started later, at about {time}"),
+            count => format!("{count} servers started later, the last ({address}) at about {time}"),
+        });
     }
     gaps
 }

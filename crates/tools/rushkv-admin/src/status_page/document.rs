@@ -54,7 +54,8 @@ pub fn render_page(snapshot: &Snapshot, is_reloading: bool, body: &Markup) -> St
 }
 
 /// Returns a page with `message`. A transient error is the cluster's, and reloads itself. Any other is the request's.
-pub fn render_error(message: &str, is_transient: bool) -> String {
+/// `form` lets the user correct the request.
+pub fn render_error(message: &str, is_transient: bool, form: Option<Markup>) -> String {
     let (headline, class) = if is_transient { ("No status", "bad") } else { ("Request refused", "warning") };
     let body = html! {
         header {
@@ -62,6 +63,7 @@ pub fn render_error(message: &str, is_transient: bool) -> String {
             span.note { "As of " time #as-of { (format_time(read_wall_clock(), "%F %T %Z")) } "." }
         }
         p #error { (render_commands(message)) }
+        @if let Some(form) = form { (form) }
     };
     render_document(headline, is_transient, &body)
 }

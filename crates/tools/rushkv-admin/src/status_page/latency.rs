@@ -83,17 +83,23 @@ fn render_timeline(timeline: &[TimelineEntry]) -> Markup {
     }
 }
 
+pub fn render_period_form(time: &str, seconds: u64) -> Markup {
+    html! {
+        form action="/explain" {
+            label { "Start " input name="time" size="19" value=(time); } " "
+            label { "Seconds " input name="seconds" type="number" min="1" max="86400" value=(seconds); }
+            " " button { "Explain" }
+        }
+    }
+}
+
 pub fn render_explanation(snapshot: &Snapshot, latency: &ClusterLatency) -> String {
     let Explanation { requests, servers, timeline, gaps, .. } =
         Explanation::new(latency, &snapshot.status.events);
     let period = latency.period;
     let body = html! { div.live {
         h2 { "Latency from " (period) }
-        form action="/explain" {
-            label { "Start " input name="time" size="19" value=(format_time(period.start_ms, "%F %T")); } " "
-            label { "Seconds " input name="seconds" type="number" min="1" max="86400" value=((period.end_ms - period.start_ms) / 1000); }
-            " " button { "Explain" }
-        }
+        (render_period_form(&format_time(period.start_ms, "%F %T"), (period.end_ms - period.start_ms) / 1000))
         dl #totals {
             (render_p99_totals(&requests.latencies, ""))
             @for (label, count) in [

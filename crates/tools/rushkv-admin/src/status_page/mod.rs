@@ -86,7 +86,7 @@ pub fn run_status_page(options: &FrontendOptions) -> anyhow::Result<()> {
 
 fn convert_page(page: Result<(StatusCode, String), Refusal>) -> Response {
     let (status, body) = page.unwrap_or_else(|(status, message)| {
-        (status, document::render_error(&message, status.is_server_error()))
+        (status, document::render_error(&message, status.is_server_error(), None))
     });
     let challenge =
         (status == StatusCode::UNAUTHORIZED).then_some((header::WWW_AUTHENTICATE, "Basic realm=\"RushKV\""));
@@ -151,7 +151,14 @@ async fn render_page(
     let mut query: Query = serde_urlencoded::from_str(request.uri.query().unwrap_or_default())
         .map_err(|error| (StatusCode::BAD_REQUEST, format!("invalid query: {error}")))?;
     query.time.take_if(|_| path == "/");
-    let period = select_period(&query)?;
+    let period = match select_period(&query) {
+        Err((status, message)) if path == "/explain" => {
+            let seconds = query.seconds.unwrap_or(DEFAULT_EXPLANATION_SECONDS);
+            let form = latency::render_period_form(&query.time.unwrap_or_default(), seconds.into());
+            return Ok((status, document::render_error(&message, false, Some(form))));
+        }
+        result => result?,
+    };
     let snapshot = sessions.fetch_snapshot(credentials).await?;
     let Snapshot { status, pool, error, .. } = &snapshot;
     let fetch_latency =

@@ -52,25 +52,30 @@ fn render_totals(status: &ClusterStatus, latency: &ClusterLatency) -> Markup {
     let ClusterStatus { servers, partitions, counters, .. } = status;
     let up_count = servers.iter().filter(|server| server.state == "up").count();
     let serving_count = partitions.len() - status.count_partitions(PartitionHealth::Unavailable);
+    let recent_start_ms = latency.get_recent_start();
+    let (recent, period) = (
+        latency.sum_steps(recent_start_ms),
+        format!(", {} min", (latency.period.end_ms - recent_start_ms) / 60_000),
+    );
+    let failure_label = format!("Failed requests{period}");
     let totals = [
+        (&failure_label[..], format_count(recent.failure_count)),
         ("Servers up", format!("{up_count} of {}", servers.len())),
         ("Partitions serving", format!("{serving_count} of {}", partitions.len())),
         ("Operations/s", status.sum_operation_rates().map_or("unknown".to_owned(), format_count)),
         ("Data, one copy", format_bytes(partitions.iter().map(|partition| partition.size_bytes).sum())),
         (
             if status.is_balance_paused { "Pending moves (paused)" } else { "Pending moves" },
-            format_count(status.pending_moves),
+            format_count(status.pending_moves.saturating_add(status.postponed_moves)),
         ),
         (
             "Failovers/evictions",
             format!("{} / {}", format_count(counters.failovers), format_count(counters.evictions)),
         ),
     ];
-    let recent_start_ms = latency.get_recent_start();
-    let period = format!(", {} min", (latency.period.end_ms - recent_start_ms) / 60_000);
     html! {
         dl #totals {
-            (render_p99_totals(&latency.sum_steps(recent_start_ms).latencies, &period))
+            (render_p99_totals(&recent.latencies, &period))
             @for (label, value) in totals { div { dt { (label) } dd { (value) } } }
         }
     }
@@ -125,7 +130,7 @@ fn render_servers(status: &ClusterStatus, latency: &ClusterLatency, query: &Quer
                 tbody { @for server in servers.iter().take(query.get_row_limit(MAX_SERVER_COUNT)) { tr {
                     @let url = Query { server: Some(server.address.clone()), ..Query::default() }.format_url("/partitions");
                     td.name title=(server.address) { a href=(url) { (server.address) } }
-                    td.name.short { (render_state(&server.state)) }
+                    td.name { (render_state(&server.state)) }
                     @for counts in &get_latencies(server) { td.number.live { (render_p99(counts)) } }
                     td.number.load style={ "background-size:" (get_load_percent(server.operation_rate)) "% 70%" } {
                         (format_count(server.operation_rate))
@@ -156,7 +161,7 @@ fn render_copies(status: &ClusterStatus, query: &Query) -> Markup {
                     thead { tr { th.number { "Partition" } th.number { "Sent" } th { "Receiver" } } }
                     tbody { @for (partition, copy) in copies.iter().take(query.get_row_limit(MAX_COPY_COUNT)) { tr {
                         td.number { (partition.id) }
-                        td.number { (format_bytes(copy.sent_bytes)) " / ~" (format_bytes(partition.size_bytes)) }
+                        td.number { (format_bytes(copy.sent_bytes)) " / ~" (format_bytes(partition.size_bytes.max(copy.sent_bytes))) }
                         td.name title={ "From " (partition.primary) " to " (copy.receiver) } { (copy.receiver) }
                     } } }
                 } }

@@ -88,10 +88,20 @@ impl Sessions {
                 Err((StatusCode::UNAUTHORIZED, format!("{error:#}")))
             }
             Err(error) => match state.snapshots.get(&key) {
-                Some(snapshot) => Ok(Snapshot { error: Some(format!("{error:#}")), ..snapshot.clone() }),
-                None => Err((StatusCode::SERVICE_UNAVAILABLE, format!("{error:#}"))),
+                Some(snapshot) => Ok(Snapshot { error: Some(describe_failure(&error)), ..snapshot.clone() }),
+                None => Err((StatusCode::SERVICE_UNAVAILABLE, describe_failure(&error))),
             },
         }
+    }
+}
+
+/// The errors of a server have their own advice.
+fn describe_failure(error: &anyhow::Error) -> String {
+    match error.chain().any(|cause| cause.is::<std::io::Error>()) {
+        true => {
+            format!("No server answers ({error:#}). Start the servers, or check the network and `--address`")
+        }
+        false => format!("{error:#}"),
     }
 }
 
