@@ -6,7 +6,7 @@ use std::sync::Arc;
 use rushkv_placement::Availability;
 use rushkv_types::control::{Heartbeat, LogDetails, LogSuffix, ReplicaPosition, StoreReport};
 use rushkv_types::extension::Extensions;
-use rushkv_types::server_details::{ArchiveReport, PendingReturnCount, ServerDetails};
+use rushkv_types::server_details::{ArchiveReport, PendingReturnCount, ServerDetails, UsersDigest};
 use rushkv_types::starvation::{CpuDeficit, CpuUsage};
 use rushkv_types::superseded::{SalvagedReplicas, SupersededReplica, SupersededReplicas};
 use rushkv_types::{ClusterMap, Duration, EntryId, Instant, Member, PartitionId, StoreId};
@@ -71,6 +71,7 @@ struct StoreActivity {
     backup_read_rate: u32,
     details: Arc<ServerDetails>,
     archive_report: Option<Arc<ArchiveReport>>,
+    users_digest: Option<UsersDigest>,
     cpu_deficit: CpuDeficit,
     cpu_usage: CpuUsage,
     has_clock_disagreement: bool,
@@ -88,6 +89,7 @@ impl StoreActivity {
         self.backup_read_rate = backup_read_rate;
         self.details = Arc::new(extensions.get().ok().flatten().unwrap_or_default());
         self.archive_report = extensions.get().ok().flatten().map(Arc::new);
+        self.users_digest = extensions.get().ok().flatten();
         // A server of 0.3.0 reports only whether it has had a backlog.
         let busy_percent = if self.report.is_saturated { 100 } else { 0 };
         self.cpu_usage =
@@ -159,6 +161,8 @@ pub struct StoreView {
     pub details: Arc<ServerDetails>,
     /// It is absent unless the store is up.
     pub archive_report: Option<Arc<ArchiveReport>>,
+    /// It is absent unless the store is up.
+    pub users_digest: Option<UsersDigest>,
     /// See [`Heartbeat::has_clock_disagreement`]. It is false unless the store is up.
     pub has_clock_disagreement: bool,
     positions: Arc<[ReplicaPosition]>,
@@ -556,6 +560,7 @@ impl Liveness {
                     backup_read_rate: if is_up { activity.backup_read_rate } else { 0 },
                     details: if is_up { activity.details.clone() } else { Arc::default() },
                     archive_report: activity.archive_report.clone().filter(|_| is_up),
+                    users_digest: activity.users_digest.filter(|_| is_up),
                     has_clock_disagreement: is_up && activity.has_clock_disagreement,
                     report,
                     superseded: activity.superseded.clone(),

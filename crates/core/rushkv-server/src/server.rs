@@ -137,8 +137,9 @@ impl Server {
         assert!(settings.max_requests_per_turn > 0, "max_requests_per_turn must be positive");
         assert!(settings.max_waiting_requests > 0, "max_waiting_requests must be positive");
         let mut random = Random::new(seed);
-        let replicator =
+        let mut replicator =
             Replicator::open(settings.replication.clone(), apply_payloads, storage, random.draw_u64())?;
+        replicator.set_users_digest(crate::frontend::users::compute_users_digest(&settings.users));
         Ok(Self {
             replicator,
             store: Store::new(settings.store.clone(), random.draw_u64()),

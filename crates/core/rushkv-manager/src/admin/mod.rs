@@ -13,6 +13,7 @@ mod space;
 mod status;
 mod superseded;
 mod upgrade;
+mod users;
 
 use rushkv_types::SLOT_COUNT;
 use rushkv_types::control::ManagerReply;

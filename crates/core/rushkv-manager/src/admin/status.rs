@@ -15,6 +15,7 @@ use super::superseded::{
     count_returns, describe_returns, describe_superseded, describe_uncompared_stores, list_superseded,
 };
 use super::upgrade::add_versions;
+use super::users::describe_differing_users;
 use super::{
     AdminReply, ClusterStatus, CopyStatus, ManagerStatus, PartitionStatus, PlannedMove, ServerStatus,
 };
@@ -55,7 +56,7 @@ pub fn build_status(
     warnings.extend(list_space_warnings(view));
     warnings.extend(describe_expiring_certificates(view));
     warnings.extend(describe_overload(view));
-    warnings.extend(list_archive_warnings(view));
+    warnings.extend(list_archive_warnings(view).chain(describe_differing_users(view)));
     let initial_manager_count = state.initial_size.manager_count;
     if managers.len() < initial_manager_count as usize {
         warnings.push(format!(

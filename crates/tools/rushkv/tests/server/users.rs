@@ -3,7 +3,11 @@
 use std::io::Write;
 use std::process::Command;
 
-use crate::common::{BINARY, Cluster, PlainClient, create_memory_directory, disable_failover};
+use anyhow::ensure;
+
+use crate::common::{
+    BINARY, Cluster, PlainClient, TIMEOUT, create_memory_directory, disable_failover, wait_until,
+};
 use crate::{create_single_partition_settings, parse_redirect};
 
 fn create_credentials(directory: &str) {
@@ -45,6 +49,71 @@ fn check_forwarded_scripts(addresses: &[String], connect_user: impl Fn(&str) -> 
         (r#"EVAL "return redis.call('EXISTS', '{u}:secret')" 1 {u}:inbox"#, "-NOPERM"),
     ]);
     primary.to_owned()
+}
+
+#[test]
+fn connection_of_a_feed_keeps_its_user() {
+    let temporary_directory = create_memory_directory();
+    let directory = temporary_directory.path().join("credentials").display().to_string();
+    create_credentials(&directory);
+    let settings = create_single_partition_settings(&[&format!("--credentials={directory}")]);
+    let cluster =
+        Cluster::start(BINARY.as_ref(), &temporary_directory.path().join("cluster"), settings).unwrap();
+    let mut command = cluster.create_tool_command("admin");
+    command.arg(format!("--credentials={directory}/clients/admin")).args(["changes", "enable"]);
+    assert!(command.output().unwrap().status.success());
+    let format_login = |user: &str| {
+        let password = std::fs::read_to_string(format!("{directory}/clients/{user}/password")).unwrap();
+        format!("AUTH {user} {}", password.trim())
+    };
+    let mut client = PlainClient::connect(&cluster.list_addresses()[0]);
+    client.assert_replies(&[(&format_login("reader"), "OK")]);
+    let require_feed = || {
+        ensure!(!client.execute_command(r#"RKV.CHANGES "\x01\x00\x00""#).starts_with('-'), "the feed is off");
+        Ok(())
+    };
+    wait_until(TIMEOUT, require_feed).unwrap();
+    client.assert_replies(&[(&format_login("inbox"), "-ERR"), ("RESET", "RESET")]);
+    assert_eq!(client.read_reply(), None);
+}
+
+#[test]
+fn user_is_removed_beside_an_invalid_certificate_and_the_status_names_the_server_that_differs() {
+    let temporary_directory = create_memory_directory();
+    let directory = temporary_directory.path().join("credentials");
+    let run_credentials = |subcommand: &str, arguments: &[&str]| {
+        let mut command = Command::new(BINARY);
+        assert!(
+            command
+                .args(["credentials", subcommand])
+                .arg(&directory)
+                .args(arguments)
+                .output()
+                .unwrap()
+                .status
+                .success()
+        );
+    };
+    run_credentials("create", &[]);
+    let former_users = std::fs::read(directory.join("node/users.toml")).unwrap();
+    run_credentials("add-user", &["removed", "--role", "read-only"]);
+    let settings = create_single_partition_settings(&[&format!("--credentials={}", directory.display())]);
+    let cluster =
+        Cluster::start(BINARY.as_ref(), &temporary_directory.path().join("cluster"), settings).unwrap();
+    std::fs::write(directory.join("node/users.toml"), former_users).unwrap();
+    std::fs::write(directory.join("node/node.pem"), "invalid").unwrap();
+    let server = cluster.get_node("server-0");
+    // SAFETY: the process belongs to this test.
+    assert_eq!(unsafe { libc::kill(server.pid as i32, libc::SIGHUP) }, 0);
+    let require_warning = || {
+        let mut command = cluster.create_tool_command("admin");
+        let output =
+            command.arg("--credentials").arg(directory.join("clients/admin")).arg("status").output()?;
+        let text = String::from_utf8(output.stdout)?;
+        ensure!(text.contains(&format!("the users of {} differ", server.address)), "{text}");
+        Ok(())
+    };
+    wait_until(TIMEOUT, require_warning).unwrap();
 }
 
 #[test]
