@@ -21,11 +21,15 @@ use super::tunnel::is_tunnel;
 use crate::Server;
 use crate::executor::request::{Destination, Operation, Origin, Request, RequestHeader, WatchRole};
 use crate::executor::waiting::Wait;
+use crate::server::Phase;
 
 /// The number of forwarded requests that show in which slots the requests of a connection overlap.
 const OBSERVED_REQUEST_COUNT: u32 = 128;
 /// The same at a stopping server. A library that learns of the stop from another server can drop the requests in flight to this one.
 const STOPPING_OBSERVED_REQUEST_COUNT: u32 = 8;
+/// The quarters of `shutdown_linger` for which a stopping server forwards concurrent writes. The default of 1.5 s lets a library that
+/// reloads its slot map each second move without a redirect.
+const RELOAD_QUARTER_COUNT: u32 = 12;
 
 impl Server {
     /// Keeps the request behind the earlier ones of its client that were forwarded or rejected. Unless it may continue to its route,
@@ -178,6 +182,12 @@ impl Server {
             return Some(self.forwarding.begin_wait(partition));
         }
         self.forward_request(host, request);
+        if let Phase::Lingering(end) = self.phase
+            && self.may_reorder_redirects(origin)
+            && !self.has_stopped_forwarding(origin)
+        {
+            self.phase = Phase::Lingering(end.max(self.now + self.settings.shutdown_linger / 2));
+        }
         None
     }
 
@@ -214,10 +224,20 @@ impl Server {
     /// a library also repeats its requests, or reports errors.
     fn has_stopped_forwarding(&self, origin: Origin) -> bool {
         self.forwarding.stopping_since.is_some_and(|time| {
-            // The wait for the end of a run takes another half.
-            let divisor = if self.get_retry_style(origin).may_repeat_applied_writes() { 4 } else { 2 };
-            self.now - time >= self.settings.shutdown_linger / divisor
+            let quarter_count = match self.get_retry_style(origin).may_repeat_applied_writes() {
+                // The wait for the end of a run takes another quarter.
+                true => 1,
+                false if self.may_reorder_redirects(origin) => RELOAD_QUARTER_COUNT,
+                false => 2,
+            };
+            self.now - time >= self.settings.shutdown_linger * quarter_count / 4
         })
+    }
+
+    /// Returns whether the client of `origin` has concurrent forwarded writes, which its library would repeat in any order.
+    fn may_reorder_redirects(&self, origin: Origin) -> bool {
+        self.get_retry_style(origin) == RetryStyle::Immediate
+            && self.get_pipelines(origin).is_some_and(|pipelines| !pipelines.concurrent_slots.is_empty())
     }
 
     /// Returns whether the primary would execute `request` as if it had received it, and is probably reachable.

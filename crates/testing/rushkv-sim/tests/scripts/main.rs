@@ -47,6 +47,7 @@ mod shared_connections;
 mod shutdown;
 mod stalls;
 mod status_advice;
+mod stop_order;
 mod streams;
 mod superseded;
 mod suspicions;
