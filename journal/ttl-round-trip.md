@@ -34,6 +34,26 @@ The backups could exchange their clocks before they sync. That saves half a roun
 The wait is cheaper. Each such write used to create a queue for its partition, and every answer of a backup visited its replica. Now the writes of all partitions with the same
 backups share a queue. That queue only schedules the next attempt, which checks the round trip for its own partition as before. Its gain is in [the hot path](cached-hot-path.md).
 
+## Writes that meet a deadline
+
+`INCR` or `RPUSH` on a key with a deadline depends on the time too, and [waits for the same round trip](bugs/0.4.0-N1-write-after-clock-stop.md). Three servers on four shared cores, tmpfs and loopback (measured):
+
+| `INCR` | Before | After |
+|---|---|---|
+| Key with a deadline: median of one client | 232 µs | 334 µs |
+| Key without one | 234 µs | 248 µs |
+| Key with a deadline: 50 clients, three runs | 49,000 to 69,000/s | 40,000 to 53,000/s |
+| Key without one | 61,000 to 69,000/s | 49,000 to 56,000/s |
+
+Other builds ran on that machine, so compare the rows of one column. A write without a deadline gains one comparison. `peak.json` has no write that meets a deadline.
+
+| Design without the round trip (reasoned) | Where it fails |
+|---|---|
+| Trust a deadline that is far ahead | A stop has no bound |
+| Check the time that the commit's acknowledgements carry, and repeat the write if its key had expired | It would do for `RPUSH`, whose effect vanishes with the key. But the entry has committed: `PERSIST` and `RENAME` outlive the deadline, and the feed, the standby and the exactly-once record have the wrong result. A successor then repeats the recorded reply |
+| The same, only for plain commands that keep the deadline | It still feeds a write that never happened, and excludes the native client and the proxy |
+| Put the deadline into the entry, and let each backup refuse it by its own clock | The row "the backups refuse an entry" above: a backup that shares the stop accepts it, and takes over. It also needs a new entry format, and a way to drop an entry within a tenure |
+
 ## The model
 
 `rushkv-model/tests/ttl_origin.rs` checks one write, one stop of both clocks of any members, delayed frames, and a takeover by either backup at any moment. It has two values of time and no liveness.

@@ -15,10 +15,12 @@ use rushkv_client::ClientConfig;
 use rustix::fs::{FallocateFlags, fallocate};
 
 use super::Import;
+use super::replicas::WriteQuorum;
 use super::source::{Connection, SILENCE_TIMEOUT, convert_error_reply, retry_connection};
 
 /// A source starts to send changes only after an acknowledgement that follows the end of its snapshot process.
 const ACKNOWLEDGEMENT_INTERVAL: Duration = Duration::from_millis(100);
+const QUORUM_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// The newest Valkey whose snapshots the decoder reads. Valkey refuses to send new types to an older replica.
 const ANNOUNCED_VERSION: &str = "9.0.0";
 
@@ -28,7 +30,6 @@ pub struct Link {
     spool: File,
     start_offset: u64,
     received_offset: AtomicU64,
-    /// Bounds the offset that the source is told, so that `WAIT` never counts a write that the cluster lacks.
     applied_offset: AtomicU64,
     failure: OnceLock<String>,
 }
@@ -42,6 +43,8 @@ impl Link {
                 .with_context(|| format!("cannot write to {}", directory.display()))
         };
         let (mut snapshot, spool) = (create_file()?, create_file()?);
+        let mut quorum = WriteQuorum::default();
+        quorum.check_source(address, config)?;
         let (mut connection, reply) = request_stream(address, config, "?", "-1")?;
         let ["+FULLRESYNC", id, offset] = reply.split(' ').collect::<Vec<_>>()[..] else {
             bail!("PSYNC failed: {}", reply.escape_debug())
@@ -51,12 +54,26 @@ impl Link {
         let (received_offset, applied_offset) = (AtomicU64::new(start_offset), AtomicU64::new(start_offset));
         let link =
             Arc::new(Self { spool, start_offset, received_offset, applied_offset, failure: OnceLock::new() });
+        link.watch_write_quorum(quorum, address.to_owned(), config.clone());
         let (receiver, address, config) = (link.clone(), address.to_owned(), config.clone());
         std::thread::spawn(move || {
             let Err(error) = receiver.receive_changes(connection, &address, &config, &id);
             receiver.failure.set(format!("{error:#}"))
         });
         Ok((snapshot, link))
+    }
+
+    /// Ends the link once the source would count it in place of a missing replica.
+    fn watch_write_quorum(self: &Arc<Self>, mut quorum: WriteQuorum, address: String, config: ClientConfig) {
+        let link = self.clone();
+        std::thread::spawn(move || {
+            while link.failure.get().is_none() {
+                std::thread::sleep(QUORUM_CHECK_INTERVAL);
+                if let Err(error) = quorum.check_source(&address, &config) {
+                    _ = link.failure.set(format!("{error:#}"));
+                }
+            }
+        });
     }
 
     fn receive_changes(
@@ -92,10 +109,9 @@ impl Link {
             connection.input.clear();
             if Instant::now() >= acknowledge_at {
                 acknowledge_at = Instant::now() + ACKNOWLEDGEMENT_INTERVAL;
-                // `FAILOVER` would make the source a replica of the import if that acknowledged the last byte.
-                // `WAIT` is not affected, because it appends `REPLCONF GETACK` to the stream.
-                let offset = self.applied_offset.load(Ordering::Relaxed).saturating_sub(1).to_string();
-                if let Err(error) = connection.send_command(&["REPLCONF", "ACK", &offset]) {
+                self.failure.get().map_or(Ok(()), |failure| Err(anyhow!("{failure}")))?;
+                // The import cannot replace the source, so it acknowledges no write to `WAIT` or `FAILOVER`.
+                if let Err(error) = connection.send_command(&["REPLCONF", "ACK", "0"]) {
                     return Ok(error);
                 }
             }

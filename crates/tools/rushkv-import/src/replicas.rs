@@ -1,5 +1,5 @@
-//! Finds out whether a replica of the source has become a primary. The old primary may not know, and then only
-//! appears idle while the application writes elsewhere.
+//! Checks the replicas of the source: whether it has enough of them, and whether one has become a primary. The old primary
+//! may not know that, and then only appears idle while the application writes elsewhere.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -48,6 +48,44 @@ pub fn check_replicas(
         messages.push(format!("cannot exclude a failover to its former replica {address}: {cause}"));
     }
     Ok(messages)
+}
+
+/// The source's `min-replicas-to-write`, toward which it counts an import too.
+#[derive(Default)]
+pub struct WriteQuorum {
+    /// The number of good replicas at the first check. It stands in for the setting if the source refuses `CONFIG`.
+    initial_count: Option<u64>,
+}
+
+impl WriteQuorum {
+    /// Fails if the primary at `address` has too few good replicas without imports. An unreachable one passes, because
+    /// the replication link reports that.
+    pub fn check_source(&mut self, address: &str, config: &ClientConfig) -> anyhow::Result<()> {
+        let Ok(mut connection) = Connection::open_with_timeout(address, config, REPLY_TIMEOUT) else {
+            return Ok(());
+        };
+        let info = connection.fetch_info("replication").unwrap_or_default();
+        // The field is absent unless the setting is active.
+        let Some(good_count) = info.get("min_slaves_good_slaves").and_then(|count| count.parse::<u64>().ok())
+        else {
+            return Ok(());
+        };
+        let import_count = info.values().filter(|fields| fields.contains(",port=0,state=online,")).count();
+        let replica_count = good_count.saturating_sub(import_count as u64);
+        let initial_count = *self.initial_count.get_or_insert(replica_count);
+        let required_count = fetch_min_replicas(&mut connection).unwrap_or(initial_count.max(1));
+        ensure!(
+            replica_count >= required_count,
+            "it has {replica_count} good replicas, but min-replicas-to-write needs {required_count}, and would count \
+             the import as one; repair its replicas"
+        );
+        Ok(())
+    }
+}
+
+fn fetch_min_replicas(connection: &mut Connection) -> Option<u64> {
+    let reply = connection.execute_command(&["CONFIG", "GET", "min-replicas-to-write"]).ok()?;
+    str::from_utf8(reply.as_array()?.get(1)?.as_bytes()?).ok()?.parse().ok()
 }
 
 fn fetch_replication_info(address: &str, config: &ClientConfig) -> anyhow::Result<ReplicationInfo> {

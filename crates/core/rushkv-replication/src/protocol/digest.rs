@@ -239,12 +239,16 @@ impl Primary {
             partition,
             verification: Some(Verification { version, digests }),
         });
+        let is_primary_diverged = diverged_stores.contains(&context.member.store);
+        if is_primary_diverged {
+            self.stop_serving(state, context);
+        }
+        // The repair would otherwise delete data that may be correct.
         if !context.can_supersede_replicas() {
             return;
         }
-        if diverged_stores.contains(&context.member.store) {
+        if is_primary_diverged {
             diverged_stores.retain(|&store| store != context.member.store);
-            self.stop_serving(state, context);
             state.mark_diverged(context, SupersessionReason::DigestMismatch);
             state.request_review(context);
         }

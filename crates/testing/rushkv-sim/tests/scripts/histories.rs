@@ -286,6 +286,18 @@ fn two_differing_members_stop_serving_until_the_third_has_caught_up() {
 }
 
 #[test]
+fn differing_primary_stops_serving_before_the_first_finalization() {
+    let mut script = Script::start_cluster(1, |plan| plan.has_upgrade = true);
+    let primary = script.get_primary();
+    script.simulation.ignore_replicas();
+    corrupt_replica(&mut script, primary);
+    verify_partition(&mut script);
+    script.assert_throughout(3_000, |script| !has_open_primary(script));
+    script.inject_fault(&[primary], CRASH, 600_000);
+    assert_eq!(script.execute_command("SET {s}:key 1"), "OK");
+}
+
+#[test]
 fn forced_recovery_chooses_one_of_two_differing_members_and_keeps_the_other() {
     let mut script = Script::start_cluster(1, |_| {});
     let [first, second, _] = script.get_members();

@@ -339,3 +339,34 @@ fn obsolete_replica_prevents_the_removal_of_its_server_before_it_is_superseded()
         "{reply:?}"
     );
 }
+
+#[test]
+fn writes_of_removed_servers_that_were_only_cut_off_are_kept() {
+    let mut script = Script::start_cluster(1, |plan| plan.topology.server_count = 7);
+    let members @ [primary, ..] = script.get_members();
+    let spares = script.simulation.cluster.get_servers().filter(|server| !members.contains(server));
+    let others: Vec<_> = spares.chain(MANAGERS).collect();
+    let session = script.open_session(primary);
+    script.simulation.ignore_replicas();
+    script.cut_link(&members, &others, 15_000);
+    script.run_for(3_000);
+    let preview = AdminRequest::Recover { partitions: Vec::new(), accept_data_loss: false };
+    let reply = script.execute_admin_request(&preview);
+    assert!(matches!(reply, AdminReply::Recovery { plan: None, .. }), "{reply:?}");
+    let servers = members.map(|machine| script.simulation.world.machines[machine].client_address.clone());
+    for server in servers.clone() {
+        script.execute_admin_request(&AdminRequest::Remove { server });
+    }
+    let AdminReply::Recovery { plan: Some(plan), .. } = script.execute_admin_request(&preview) else {
+        panic!("the preview has no plan");
+    };
+    script.simulation.is_data_loss_permitted = true;
+    script.execute_admin_request(&AdminRequest::ConfirmRecovery { partitions: Vec::new(), plan });
+    assert_eq!(script.execute_in_session(session, "SET {s}:k acknowledged"), "OK");
+    script.inject_fault(&members, POWER_LOSS, 1_000);
+    for server in servers {
+        script.execute_admin_request(&AdminRequest::Activate { server });
+    }
+    let replica = wait_for_superseded(&mut script, primary);
+    assert_command(&export_commands(&mut script, primary, &replica), "SET {s}:k acknowledged");
+}

@@ -199,3 +199,27 @@ fn skips_an_unsupported_hash_or_string_that_exceeds_the_free_memory() {
     source.run_script("DEL fields large");
     assert_identical(&cluster, &[source], 1);
 }
+
+#[test]
+fn acknowledges_no_write_to_wait() {
+    let (cluster, source) = (TestCluster::start(3), Valkey::start(""));
+    let _importer = start_import(&cluster, &source);
+    let mut client = source.connect();
+    client.execute_command("INCR counter");
+    assert_eq!(client.execute_command("WAIT 1 1500"), "0");
+}
+
+#[test]
+fn fails_instead_of_replacing_a_replica_that_writes_require() {
+    let (cluster, source) = (TestCluster::start(3), Valkey::start(""));
+    let replica = start_replica(&source);
+    source.run_script("CONFIG SET min-replicas-to-write 1");
+    wait_for_replication_state(&source, "min_slaves_good_slaves:1");
+    let importer = start_import(&cluster, &source);
+    drop(replica);
+    importer.assert_exit(1, &[INCOMPLETE, "it has 0 good replicas, but min-replicas-to-write needs 1"]);
+    wait_for_replication_state(&source, "min_slaves_good_slaves:0");
+    let empty_cluster = TestCluster::start(3);
+    Importer::start(&empty_cluster, &["--source", &source.get_address()])
+        .assert_exit(1, &["min-replicas-to-write needs 1"]);
+}
