@@ -290,7 +290,7 @@ class ClusterTest(unittest.TestCase):
         reload_credentials("reloaded the credentials")
         inbox, default = connect_user("inbox", old_authority), connect_user("default", old_authority)
 
-        # Removing the second user renumbers the third. An invalid certificate must hold back that change too.
+        # Removing the second user renumbers the third. An invalid certificate must not hold back that change.
         users_path = node_directory / "users.toml"
         users = users_path.read_text().split("[[users]]")
         users_path.write_text("[[users]]".join(user for user in users if 'name = "default"' not in user))
@@ -300,7 +300,8 @@ class ClusterTest(unittest.TestCase):
             (node_directory / name).write_text((new_directory / name).read_text())
         reload_credentials("kept the previous credentials: node.pem is not valid under ca.pem")
         self.assertEqual(fetch_metrics(*nodes)["credentials_reload_failed"], len(nodes))
-        self.assertEqual(fetch_user_name(connect_user("default", old_authority)), "default")
+        self.assertRaises(redis.AuthenticationError, connect_user, "default", old_authority)
+        self.assertEqual(fetch_user_name(connect_user("inbox", old_authority)), "inbox")
 
         for directory in [node_directory, cluster.secrets / "clients/admin"]:
             (directory / "ca.pem").write_text((new_directory / "ca.pem").read_text())
