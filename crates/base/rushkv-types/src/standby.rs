@@ -213,10 +213,26 @@ pub struct TransferDetails {
     pub history: ControlHistory,
     /// A member has a full disk, so the partition takes no data.
     pub has_full_disk: bool,
+    /// The data has only the requested [`PayloadRange`] of this payload.
+    pub whole_payload: Option<UploadId>,
 }
 
 impl Extension for TransferDetails {
     const TAG: &'static str = "transfer-details";
+}
+
+/// The extension of a read: the part that it returns of a payload which is far larger than its `max_bytes`. Such a payload has one
+/// large write or value. Without the extension, and from release 0.4.0, the reply has the whole payload.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PayloadRange {
+    /// The position of the part.
+    pub offset: u64,
+    /// Its largest size, which is not 0.
+    pub length: u32,
+}
+
+impl Extension for PayloadRange {
+    const TAG: &'static str = "payload-range";
 }
 
 /// What an inactive partition tells a client, within the text of a retryable error.
@@ -348,6 +364,16 @@ pub enum TransferData {
     Log(ByteBuf, ReplicaPosition),
     /// The log does not continue the cursor.
     Gap(LogGap),
+}
+
+impl TransferData {
+    /// Returns the payload, if it has one.
+    pub fn get_payload_mut(&mut self) -> Option<&mut ByteBuf> {
+        match self {
+            Self::Page(payload, _) | Self::Log(payload, _) => Some(payload),
+            Self::None | Self::Gap(_) => None,
+        }
+    }
 }
 
 /// The reply of the command. A write has succeeded if the status has its record.

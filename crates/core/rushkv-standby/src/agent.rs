@@ -6,12 +6,13 @@ use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
 use rushkv_resp::{Reply, encode_request, parse_reply};
 use rushkv_types::retention::LogCursor;
 use rushkv_types::standby::{
-    ReplicaPosition, Role, TransferData, TransferPayload, TransferReply, TransferRequest, UploadId,
-    decode_extended, encode_message, encode_status_request,
+    PayloadRange, ReplicaPosition, Role, TransferData, TransferPayload, TransferReply, TransferRequest,
+    UploadId, decode_extended, encode_extended, encode_message, encode_status_request,
 };
 use rushkv_types::{Duration, Instant, PartitionId, Slot, Version, get_slot_range};
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::download::Download;
 use crate::steps::{Step, Write};
 use crate::{PairState, PairStatus, Side};
 
@@ -24,6 +25,10 @@ const SLOW_CALL_DURATION: Duration = Duration::from_secs(1);
 /// The factor by which [`ReadLimit::max_bytes`] shrinks and grows.
 const READ_LIMIT_FACTOR: u32 = 4;
 
+/// The total size of the large payloads in progress, as a multiple of [`AgentSettings::max_read_bytes`]. A single one may exceed it.
+const DOWNLOAD_BUDGET_FACTOR: u64 = 32;
+/// A slow link does not reduce the parts of a payload below this size.
+const MIN_PART_BYTES: u32 = 4 << 10;
 /// A switchover is cancelled if the standby does not have the whole log this long after the seal.
 const SEAL_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -115,6 +120,11 @@ impl ReadLimit {
         *self.requested_bytes.insert(max_bytes.min(self.max_bytes.unwrap_or(u32::MAX)))
     }
 
+    /// Returns the size of the parts of a payload, which is twice `max_bytes` on a fast link.
+    fn get_part_bytes(&self, max_bytes: u32) -> u32 {
+        2 * max_bytes.min(self.max_bytes.unwrap_or(u32::MAX).max(MIN_PART_BYTES))
+    }
+
     fn record_failure(&mut self, duration: Duration) {
         if let Some(bytes) = self.requested_bytes.take().filter(|_| duration >= SLOW_CALL_DURATION)
             && std::mem::replace(&mut self.has_timed_out, true)
@@ -143,6 +153,7 @@ struct Task {
     call: Option<(Side, Instant)>,
     /// The write that is sent next or is outstanding, and the bytes of its payload that have been uploaded.
     write: Option<(Box<Write>, usize)>,
+    download: Option<Download>,
     next_read_at: Instant,
     /// The last read of the log was large, or did not reach its end.
     has_backlog: bool,
@@ -177,6 +188,8 @@ pub struct Agent {
     /// The partitions that are being seeded or switched.
     admitted_partitions: BTreeSet<PartitionId>,
     large_reads: BTreeSet<PartitionId>,
+    /// The size of each payload that is read in parts, until it has been stored.
+    download_sizes: BTreeMap<PartitionId, u64>,
     refusal: Option<String>,
     copied_bytes: u64,
 }
@@ -203,6 +216,7 @@ impl Agent {
             tasks,
             admitted_partitions: BTreeSet::new(),
             large_reads: BTreeSet::new(),
+            download_sizes: BTreeMap::new(),
             refusal: None,
             copied_bytes: 0,
         }
@@ -259,7 +273,10 @@ impl Agent {
                     let slot = get_slot_range(partition, self.partition_count).start;
                     return Some(TransferCall { side, partition, slot, command });
                 }
-                Err(Instant::NEVER) => self.unfinished_count -= 1,
+                Err(Instant::NEVER) => {
+                    self.download_sizes.remove(&partition);
+                    self.unfinished_count -= 1
+                }
                 Err(time) => self.timers.push(Reverse((time, partition))),
             }
         }
@@ -275,9 +292,13 @@ impl Agent {
     ) -> Result<(Side, Vec<u8>), Instant> {
         let retry_at = now + self.settings.poll_interval;
         if let Some((write, offset)) = &task.write {
-            return Ok((write.side, self.encode_write(write, *offset)));
+            return Ok((write.side, self.encode_write(write, *offset, &task.read_limit)));
         }
         self.large_reads.remove(&partition);
+        task.download.take_if(|download| download.is_idle(now));
+        if task.download.is_none() {
+            self.download_sizes.remove(&partition);
+        }
         task.read_limit.requested_bytes = None;
         if self.goal == Goal::Inspect && task.last_error.is_some() && task.status_times[1] > Instant::ZERO {
             return Err(Instant::NEVER);
@@ -309,30 +330,59 @@ impl Agent {
         if is_waiting || self.unchecked_count > 0 || self.refusal.is_some() {
             return Err(retry_at);
         }
-        let max_bytes = self.settings.max_read_bytes;
         match self.choose_step(partition, task, now).ok_or(retry_at)? {
             Step::Write(write) => {
-                let request = (write.side, self.encode_write(&write, 0));
+                let request = (write.side, self.encode_write(&write, 0, &task.read_limit));
                 task.write = Some((write, 0));
                 Ok(request)
             }
             _ if now < task.next_read_at => Err(task.next_read_at),
             Step::ReadPage(side, start, next_key) => {
-                let max_bytes = task.read_limit.start_read(max_bytes);
+                let (max_bytes, range) = self.start_read(partition, task, false).ok_or(retry_at)?;
                 Ok((
                     side,
-                    encode_message(&TransferRequest::ReadPage { start, next_key: &next_key, max_bytes }),
+                    encode_extended(
+                        &TransferRequest::ReadPage { start, next_key: &next_key, max_bytes },
+                        &range,
+                    ),
                 ))
             }
             Step::ReadLog(side, cursor) => {
-                let is_large = task.has_backlog
-                    && self.large_reads.len() < self.settings.max_large_read_count
-                    && self.large_reads.insert(partition);
-                let max_bytes = if is_large { max_bytes } else { max_bytes / SMALL_READ_DIVISOR };
-                let max_bytes = task.read_limit.start_read(max_bytes);
-                Ok((side, encode_message(&TransferRequest::ReadLog { cursor, max_bytes })))
+                let (max_bytes, range) = self.start_read(partition, task, true).ok_or(retry_at)?;
+                Ok((side, encode_extended(&TransferRequest::ReadLog { cursor, max_bytes }, &range)))
             }
         }
+    }
+
+    /// Returns the size and the range of the next read, unless its download must wait for memory.
+    fn start_read(
+        &mut self,
+        partition: PartitionId,
+        task: &mut Task,
+        is_log: bool,
+    ) -> Option<(u32, PayloadRange)> {
+        let max_bytes = self.settings.max_read_bytes;
+        let Some(download) = &task.download else {
+            let is_large = !is_log
+                || task.has_backlog
+                    && self.large_reads.len() < self.settings.max_large_read_count
+                    && self.large_reads.insert(partition);
+            let max_bytes = if is_large { max_bytes } else { max_bytes / SMALL_READ_DIVISOR };
+            // The first part only shows the size of the payload.
+            return Some((task.read_limit.start_read(max_bytes), PayloadRange { offset: 0, length: 1 }));
+        };
+        if !self.download_sizes.contains_key(&partition) {
+            let used_bytes: u64 = self.download_sizes.values().sum();
+            if used_bytes > 0
+                && used_bytes + download.get_total_bytes() > DOWNLOAD_BUDGET_FACTOR * u64::from(max_bytes)
+            {
+                return None;
+            }
+            self.download_sizes.insert(partition, download.get_total_bytes());
+        }
+        let length = task.read_limit.get_part_bytes(max_bytes);
+        task.read_limit.start_read(max_bytes);
+        Some((download.read_bytes, PayloadRange { offset: download.get_offset(), length }))
     }
 
     fn is_switch_postponed(&self, partition: PartitionId, task: &Task) -> bool {
@@ -417,18 +467,20 @@ impl Agent {
         }
     }
 
-    fn get_part_bytes(&self) -> usize {
-        2 * self.settings.max_read_bytes as usize
-    }
-
     /// Returns the request that continues `write`, of whose payload the server has `offset` bytes.
-    fn encode_write(&self, Write { expected, record, payload, .. }: &Write, offset: usize) -> Vec<u8> {
+    fn encode_write(
+        &self,
+        Write { expected, record, payload, .. }: &Write,
+        offset: usize,
+        limit: &ReadLimit,
+    ) -> Vec<u8> {
+        let part_bytes = limit.get_part_bytes(self.settings.max_read_bytes) as usize;
         let payload = match payload.as_deref() {
             None => TransferPayload::None,
-            Some(bytes) if bytes.len() <= self.get_part_bytes() => TransferPayload::Inline(bytes),
+            Some(bytes) if bytes.len() <= part_bytes => TransferPayload::Inline(bytes),
             Some(bytes) => {
                 let id = UploadId(xxh3_64(bytes), bytes.len() as u64);
-                match bytes.get(offset..).and_then(|rest| rest.chunks(self.get_part_bytes()).next()) {
+                match bytes.get(offset..).and_then(|rest| rest.chunks(part_bytes).next()) {
                     Some(bytes) => {
                         return encode_message(&TransferRequest::Upload { id, offset: offset as u64, bytes });
                     }
@@ -445,8 +497,8 @@ impl Agent {
 
     /// Processes the encoded RESP reply to the call of `partition`, or the reason for which there is none.
     pub fn handle_reply(&mut self, now: Instant, partition: PartitionId, reply: Result<&[u8], String>) {
-        let (settings, part_bytes) = (self.settings, self.get_part_bytes());
-        let task = self.tasks.get_mut(&partition).expect("a call has a task");
+        let (settings, task) = (self.settings, self.tasks.get_mut(&partition).expect("a call has a task"));
+        let part_bytes = task.read_limit.get_part_bytes(settings.max_read_bytes) as usize;
         let (side, sent_at) = task.call.take().expect("a reply has a call");
         let (write, checked_cursor) = (task.write.take(), task.checked_cursor.take());
         task.status_times[side as usize] = now;
@@ -465,6 +517,7 @@ impl Agent {
             }
         };
         self.timers.push(Reverse((now, partition)));
+        let whole_payload = status.details.whole_payload;
         let record = task.pair.0[side as usize].insert(status).record.as_ref();
         match write {
             Some((write, offset)) => {
@@ -482,7 +535,17 @@ impl Agent {
             None if let Some(cursor) = checked_cursor => {
                 task.pair.1 = Some((cursor, if let TransferData::Gap(gap) = data { Some(gap) } else { None }))
             }
-            None => task.handle_data(side, sent_at, data, settings),
+            None if let Some(id) = whole_payload => {
+                let read_bytes = task.read_limit.requested_bytes.unwrap_or(settings.max_read_bytes);
+                task.read_limit.has_timed_out &= task.download.is_none();
+                if let Some(data) = Download::add_part(&mut task.download, (id, read_bytes), data, now) {
+                    task.handle_data(side, sent_at, data, settings);
+                }
+            }
+            None => {
+                task.download.take_if(|_| !matches!(data, TransferData::None));
+                task.handle_data(side, sent_at, data, settings)
+            }
         }
         task.update_lag();
     }

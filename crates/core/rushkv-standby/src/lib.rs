@@ -21,6 +21,7 @@
 //! `journal/standby.md` has the alternatives.
 
 mod agent;
+mod download;
 mod pair;
 mod steps;
 #[cfg(test)]

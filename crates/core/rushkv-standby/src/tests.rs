@@ -3,8 +3,9 @@
 use rushkv_resp::{Protocol, ReplyWriter, split_arguments};
 use rushkv_types::retention::{LogCursor, LogGap};
 use rushkv_types::standby::{
-    Activation, Location, ReplicaPosition, Role, TransferData, TransferDetails, TransferPayload,
-    TransferReply, TransferRequest, TransferStatus, decode_message, encode_extended,
+    Activation, Location, PayloadRange, ReplicaPosition, Role, TransferData, TransferDetails,
+    TransferPayload, TransferReply, TransferRequest, TransferStatus, UploadId, decode_extended,
+    decode_message, encode_extended,
 };
 use rushkv_types::{ClusterId, Duration, Instant, PartitionId};
 
@@ -13,6 +14,8 @@ use crate::{Agent, AgentSettings, Goal, PairState, PairStatus, Replacement, Side
 const EAST: usize = 0;
 const WEST: usize = 1;
 const NORTH: usize = 2;
+/// A larger call outlasts its timeout.
+const MAX_CALL_BYTES: usize = 300_000;
 const ATTACH: Goal = Goal::Attach { side: Side::Second, replacement: Replacement::Outdated };
 const PROMOTE: Goal = Goal::Promote(Side::Second);
 const SWITCH: Goal = Goal::Switch(Side::Second);
@@ -23,12 +26,33 @@ struct Cluster {
     gap: Option<LogGap>,
     /// Whether a write with a payload fails.
     refuses_payloads: bool,
+    /// The payload of each read of its log.
+    payload: Vec<u8>,
+    /// The parts that it has received.
+    upload: Vec<u8>,
 }
 
 impl Cluster {
-    fn execute_request(&mut self, request: TransferRequest<'_>) -> Result<Vec<u8>, String> {
+    fn execute_request(
+        &mut self,
+        (request, range): (TransferRequest<'_>, PayloadRange),
+    ) -> Result<Vec<u8>, String> {
         let (status, mut data, mut reply) = (&mut self.status, TransferData::None, Vec::new());
+        status.details.whole_payload = None;
         match request {
+            TransferRequest::ReadLog { .. } if !self.payload.is_empty() => {
+                let part =
+                    self.payload[range.offset as usize..].chunks(range.length as usize).next().unwrap();
+                status.details.whole_payload = Some(UploadId(1, self.payload.len() as u64));
+                data = TransferData::Log(
+                    part.to_vec().into(),
+                    ReplicaPosition { cursor: status.cursor, time: 0 },
+                );
+            }
+            TransferRequest::Upload { offset, bytes, .. } => {
+                self.upload.truncate(offset as usize);
+                self.upload.extend(bytes);
+            }
             TransferRequest::ReadPage { .. } => data = TransferData::Page(Default::default(), None),
             TransferRequest::ReadLog { .. } => {
                 let position = ReplicaPosition { cursor: status.cursor, time: status.wall_time };
@@ -67,13 +91,15 @@ impl Model {
             },
             gap: None,
             refuses_payloads: false,
+            payload: Vec::new(),
+            upload: Vec::new(),
         }));
         model.run_goal([EAST, WEST], ATTACH).unwrap();
         assert_eq!(model.replicate_pair([EAST, WEST]).get_state(), PairState::Following);
         model
     }
 
-    /// Runs an agent for at most 20 s, or until `is_stopped`. A later agent starts a minute later.
+    /// Runs an agent for at most 2,000 steps of 10 ms, or until `is_stopped`. A later agent starts a minute later.
     fn run_agent(&mut self, indexes: [usize; 2], goal: Goal, is_stopped: impl Fn(&Self) -> bool) -> Agent {
         self.0.iter_mut().for_each(|cluster| cluster.status.wall_time += 60_000);
         let mut now = Instant::ZERO + Duration::from_secs(1);
@@ -81,8 +107,13 @@ impl Model {
         for _ in 0..2_000 {
             now += Duration::from_millis(10);
             if let Some(call) = agent.poll_call(now) {
-                let request = decode_message(split_arguments(&call.command)[3]).unwrap();
-                let reply = self.0[indexes[call.side as usize]].execute_request(request);
+                let bytes = split_arguments(&call.command)[3];
+                let request = decode_extended(bytes)
+                    .unwrap_or_else(|| (decode_message(bytes).unwrap(), PayloadRange::default()));
+                let mut reply = self.0[indexes[call.side as usize]].execute_request(request);
+                if reply.as_ref().map_or(0, Vec::len).max(call.command.len()) > MAX_CALL_BYTES {
+                    (now, reply) = (now + Duration::from_secs(5), Err("the call has timed out".to_owned()));
+                }
                 agent.handle_reply(now, call.partition, reply.as_deref().map_err(String::clone));
             }
             if agent.get_result().is_some() || is_stopped(self) {
@@ -224,4 +255,15 @@ fn incomplete_copy_is_promoted_only_on_request_and_without_its_keys() {
     assert_eq!(model.get_role(NORTH), &Role::Empty);
     model.run_goal([EAST, NORTH], goal).unwrap();
     assert_eq!(model.get_role(NORTH), &Role::Active(Activation::Promotion(None)));
+}
+
+#[test]
+fn large_write_crosses_a_slow_link_in_parts() {
+    let mut model = Model::new();
+    model.append_write(EAST);
+    model.0[EAST].payload = (0..3_000_000).map(|index| (index % 251) as u8).collect();
+    let is_copied =
+        |model: &Model| model.get_role(WEST).get_position().unwrap().cursor == model.0[EAST].status.cursor;
+    model.run_agent([EAST, WEST], Goal::Replicate, is_copied);
+    assert!(is_copied(&model) && model.0[WEST].upload == model.0[EAST].payload);
 }

@@ -38,9 +38,11 @@ pub fn read_transfer_page(
     {
         mutations.push_change(get_key(&start, name), Change::PutHeader(layout::decode_header(&header)?));
     }
-    let max_bytes = mutations.as_bytes().len().saturating_add(max_bytes.max(1));
+    let start_bytes = mutations.as_bytes().len();
     let mut add_entry = |engine_key: &[u8], value: &[u8]| {
-        if mutations.as_bytes().len() >= max_bytes {
+        // A large value starts a page, so that the writes of other keys do not change that page while it is read in parts.
+        let page_bytes = mutations.as_bytes().len() - start_bytes;
+        if page_bytes > 0 && page_bytes.max(value.len()) >= max_bytes {
             next_key = Some(engine_key[prefix.len()..].to_vec());
             return Ok(false);
         }

@@ -11,12 +11,13 @@ use rushkv_store::{Call, LogBatch, Mode, Outcome, read_transfer_page};
 use rushkv_types::driver::{Host, JobLane};
 use rushkv_types::retention::{LogCursor, LogGap};
 use rushkv_types::standby::{
-    ControlHistory, ControlRecord, Location, Referral, ReplicaPosition, Role, TransferData, TransferDetails,
-    TransferPayload, TransferReply, TransferRequest, TransferStatus, UploadId, decode_log_end,
-    decode_message, encode_extended,
+    ControlHistory, ControlRecord, Location, PayloadRange, Referral, ReplicaPosition, Role, TransferData,
+    TransferDetails, TransferPayload, TransferReply, TransferRequest, TransferStatus, UploadId,
+    decode_extended, decode_log_end, decode_message, encode_extended,
 };
 use rushkv_types::storage::{Engine, StorageResult};
-use rushkv_types::{Epoch, FeatureVersion, PartitionId, Version};
+use rushkv_types::{Duration, Epoch, FeatureVersion, Instant, PartitionId, Version};
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::tuning::transfer::{MAX_INLINE_BYTES, MAX_READ_BYTES};
 use crate::executor::commits::Dependency;
@@ -28,32 +29,51 @@ use crate::{Server, UserRole};
 
 /// The largest payload: one write, with its exactly-once record.
 const MAX_UPLOAD_BYTES: u64 = 3 * MAX_MUTATION_BYTES as u64;
+/// An upload that has received no part for this long gives its memory to another one.
+const UPLOAD_IDLE_TIMEOUT: Duration = Duration::from_secs(10);
+/// A payload of many small writes exceeds twice the size of its read by less than this.
+const PAYLOAD_OVERHEAD_BYTES: usize = 4 << 10;
 
-/// The received parts of the payload of each partition's next write.
+/// The received parts of the payload of each partition's next write, and the time of the last.
 #[derive(Default)]
-pub(crate) struct Uploads(BTreeMap<PartitionId, (UploadId, Vec<u8>)>);
+pub(crate) struct Uploads(BTreeMap<PartitionId, (UploadId, Vec<u8>, Instant)>);
 
 impl Uploads {
     pub(crate) fn remove_upload(&mut self, partition: PartitionId) {
         self.0.remove(&partition);
     }
 
-    /// Appends a part, unless it is a repetition. Returns false if an earlier one is missing.
-    fn add_part(&mut self, partition: PartitionId, id: UploadId, offset: u64, bytes: &[u8]) -> bool {
-        let (current_id, payload) = self.0.entry(partition).or_insert((id, Vec::new()));
-        if offset == 0 && std::mem::replace(current_id, id) != id {
-            *payload = Vec::new();
+    /// Appends a part, unless it is a repetition. The first one reserves the whole payload within `limit_bytes`, which a single
+    /// upload may exceed.
+    fn add_part(
+        &mut self,
+        partition: PartitionId,
+        (id, offset, bytes): (UploadId, u64, &[u8]),
+        limit_bytes: u64,
+        now: Instant,
+    ) -> Result<(), &'static str> {
+        if offset.saturating_add(bytes.len() as u64) > id.1 || id.1 > MAX_UPLOAD_BYTES {
+            return Err("it is too large");
         }
-        let is_within_limit = offset.saturating_add(bytes.len() as u64) <= id.1.min(MAX_UPLOAD_BYTES);
-        if *current_id != id || offset > payload.len() as u64 || !is_within_limit {
-            return false;
+        if offset == 0 && self.0.get(&partition).is_none_or(|upload| upload.0 != id) {
+            self.0.retain(|&other, upload| other != partition && now - upload.2 < UPLOAD_IDLE_TIMEOUT);
+            if !self.0.is_empty()
+                && self.0.values().map(|upload| upload.0.1).sum::<u64>() + id.1 > limit_bytes
+            {
+                return Err("other uploads have the memory");
+            }
+            self.0.insert(partition, (id, Vec::with_capacity(id.1 as usize), now));
         }
+        let upload =
+            self.0.get_mut(&partition).filter(|upload| upload.0 == id && offset <= upload.1.len() as u64);
+        let (_, payload, advanced_at) = upload.ok_or("an earlier part is missing")?;
         payload.extend_from_slice(bytes.get(payload.len() - offset as usize..).unwrap_or_default());
-        true
+        *advanced_at = now;
+        Ok(())
     }
 
     fn find_payload(&self, partition: PartitionId, id: UploadId) -> Option<&[u8]> {
-        let (current_id, payload) = self.0.get(&partition)?;
+        let (current_id, payload, _) = self.0.get(&partition)?;
         (*current_id == id && payload.len() as u64 == id.1).then_some(payload)
     }
 }
@@ -64,6 +84,27 @@ pub(crate) struct TransferCompletion {
     partition: PartitionId,
     primary_epoch: Epoch,
     reply: StorageResult<Vec<u8>>,
+}
+
+/// The limits of a read.
+#[derive(Clone, Copy)]
+struct ReadSize {
+    max_bytes: usize,
+    range: PayloadRange,
+}
+
+impl ReadSize {
+    /// Returns the reply with `data`, or with the requested part of it.
+    fn encode_reply(self, mut status: TransferStatus, mut data: TransferData) -> Vec<u8> {
+        let is_large =
+            |bytes: usize| self.range.length > 0 && bytes > 2 * self.max_bytes + PAYLOAD_OVERHEAD_BYTES;
+        if let Some(payload) = data.get_payload_mut().filter(|payload| is_large(payload.len())) {
+            status.details.whole_payload = Some(UploadId(xxh3_64(payload), payload.len() as u64));
+            let rest = payload.get(self.range.offset as usize..).unwrap_or_default();
+            *payload = rest[..rest.len().min(self.range.length as usize)].to_vec().into();
+        }
+        encode_reply(status, data)
+    }
 }
 
 fn encode_reply(mut status: TransferStatus, data: TransferData) -> Vec<u8> {
@@ -190,21 +231,35 @@ impl Server {
         {
             self.archiver.record_source_time(partition, log_end.time);
         }
+        let create_size = |max_bytes: u32| ReadSize {
+            max_bytes: max_bytes.min(MAX_READ_BYTES) as usize,
+            range: decode_extended(request.commands[0].arguments[3])
+                .map_or_else(PayloadRange::default, |(_, range): (TransferRequest<'_>, _)| range),
+        };
+        let upload_limit_bytes = self.settings.client_buffer_bytes as u64 / 2;
         match transfer {
-            TransferRequest::ReadPage { start, next_key, max_bytes } => {
-                self.read_page(host, &request.header, status, (start, next_key.to_vec()), max_bytes)
+            TransferRequest::ReadPage { .. } | TransferRequest::ReadLog { max_bytes: 1.., .. }
+                if self.clients.memory.find_reply_limit(self.turn.reply_bytes).is_some() =>
+            {
+                return Some(Wait::Memory);
             }
+            TransferRequest::ReadPage { start, next_key, max_bytes } => self.read_page(
+                host,
+                &request.header,
+                status,
+                (start, next_key.to_vec()),
+                create_size(max_bytes),
+            ),
             TransferRequest::ReadLog { cursor, max_bytes } => {
-                self.read_log(host, &request.header, status, cursor, max_bytes)
+                self.read_log(host, &request.header, status, cursor, create_size(max_bytes))
             }
             TransferRequest::Upload { id, offset, bytes }
-                if !self.uploads.add_part(partition, id, offset, bytes) =>
+                if let Err(cause) =
+                    self.uploads.add_part(partition, (id, offset, bytes), upload_limit_bytes, self.now) =>
             {
-                self.send_error(
-                    host,
-                    origin,
-                    format!("ERR partition {partition} lacks the parts before offset {offset}"),
-                )
+                let message =
+                    format!("ERR partition {partition} has refused the part at offset {offset}: {cause}");
+                self.send_error(host, origin, message)
             }
             TransferRequest::Write { expected, record, payload } if expected == status.record => {
                 let mut history = status.details.history;
@@ -236,6 +291,7 @@ impl Server {
             wall_time: self.replicator.get_wall_time(self.now),
             has_retention: self.replicator.get_retention_policy().is_some_and(|policy| policy.log.is_some()),
             details: TransferDetails {
+                whole_payload: None,
                 history,
                 has_full_disk: self.replicator.find_full_member(partition).is_some(),
             },
@@ -316,7 +372,7 @@ impl Server {
         header: &RequestHeader,
         status: TransferStatus,
         (start, next_key): (LogCursor, Vec<u8>),
-        max_bytes: u32,
+        size: ReadSize,
     ) {
         let partition = header.partition;
         let replica = self.replicator.inspect_replica(partition).expect("a primary has a replica");
@@ -327,12 +383,17 @@ impl Server {
                 TransferData::None
             }
             _ => {
-                return self.submit_transfer_job(host, header, JobLane::Bulk, status, move |engine| {
-                    let max_bytes = max_bytes.min(MAX_READ_BYTES) as usize;
-                    let (payload, next_key) =
-                        read_transfer_page(engine, replica.replica, &next_key, max_bytes)?;
-                    Ok(TransferData::Page(payload.into(), next_key.map(Into::into)))
-                });
+                return self.submit_transfer_job(
+                    host,
+                    header,
+                    JobLane::Bulk,
+                    (status, size),
+                    move |engine| {
+                        let (payload, next_key) =
+                            read_transfer_page(engine, replica.replica, &next_key, size.max_bytes)?;
+                        Ok(TransferData::Page(payload.into(), next_key.map(Into::into)))
+                    },
+                );
             }
         };
         self.send_reply(host, header.origin, Version::NONE, &encode_reply(status, data));
@@ -344,15 +405,17 @@ impl Server {
         header: &RequestHeader,
         status: TransferStatus,
         cursor: LogCursor,
-        max_bytes: u32,
+        size: ReadSize,
     ) {
         let partition = header.partition;
-        let mut batch = self.store.create_log_batch(partition, max_bytes.min(MAX_READ_BYTES) as usize);
+        let mut batch = self.store.create_log_batch(partition, size.max_bytes);
         let start = LogCursor { point: status.cursor.point, ..cursor };
         let data = match self.replicator.locate_cursor(partition, cursor) {
             // The primary was confirmed after the request, so no successor has produced the cursor.
             LogProgress::Ahead | LogProgress::Diverged => TransferData::Gap(LogGap::Diverged),
-            LogProgress::UpToDate | LogProgress::Recent(_) if max_bytes == 0 => convert_batch(batch, start),
+            LogProgress::UpToDate | LogProgress::Recent(_) if size.max_bytes == 0 => {
+                convert_batch(batch, start)
+            }
             LogProgress::UpToDate | LogProgress::Recent(..=MAX_INLINE_BYTES) => {
                 let entries = self.replicator.iter_recent_entries(partition, cursor);
                 let end = entries
@@ -366,15 +429,21 @@ impl Server {
             LogProgress::Recent(_) | LogProgress::Stored => {
                 let log = self.replicator.open_retained_log(partition, Some(cursor));
                 let log = log.and_then(Result::ok).expect("the cursor belongs to this log");
-                return self.submit_transfer_job(host, header, JobLane::Script, status, move |engine| {
-                    let result = log.visit_entries(engine, &mut |entry, payload| {
-                        Ok(max_bytes > 0 && batch.push_entry(entry, payload)?)
-                    })?;
-                    Ok(result.map_or_else(TransferData::Gap, |start| convert_batch(batch, start)))
-                });
+                return self.submit_transfer_job(
+                    host,
+                    header,
+                    JobLane::Script,
+                    (status, size),
+                    move |engine| {
+                        let result = log.visit_entries(engine, &mut |entry, payload| {
+                            Ok(size.max_bytes > 0 && batch.push_entry(entry, payload)?)
+                        })?;
+                        Ok(result.map_or_else(TransferData::Gap, |start| convert_batch(batch, start)))
+                    },
+                );
             }
         };
-        self.send_reply(host, header.origin, Version::NONE, &encode_reply(status, data));
+        self.send_reply(host, header.origin, Version::NONE, &size.encode_reply(status, data));
     }
 
     fn submit_transfer_job(
@@ -382,12 +451,12 @@ impl Server {
         host: &mut dyn Host,
         &RequestHeader { origin, partition, .. }: &RequestHeader,
         lane: JobLane,
-        status: TransferStatus,
+        (status, size): (TransferStatus, ReadSize),
         read_data: impl FnOnce(&dyn Engine) -> StorageResult<TransferData> + Send + 'static,
     ) {
         let primary_epoch = self.get_primary_epoch(partition);
         let run_job = move |engine: &dyn Engine| {
-            let reply = read_data(engine).map(|data| encode_reply(status, data));
+            let reply = read_data(engine).map(|data| size.encode_reply(status, data));
             TransferCompletion { origin, partition, primary_epoch, reply }
         };
         host.submit_job(lane, Box::new(move |storage| Box::new(run_job(storage.engine))));
@@ -403,5 +472,21 @@ impl Server {
             Ok(_) => self.refuse_request(host, origin, partition, "changed its primary"),
             Err(error) => self.replicator.fail_store(error),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn uploads_share_one_limit_and_an_idle_one_is_dropped() {
+        let (mut uploads, id) = (Uploads::default(), UploadId(7, 6));
+        let mut add_part =
+            |partition, offset, now| uploads.add_part(PartitionId(partition), (id, offset, b"abc"), 10, now);
+        assert!(add_part(0, 0, Instant::ZERO).is_ok() && add_part(1, 0, Instant::ZERO).is_err());
+        let now = Instant::ZERO + UPLOAD_IDLE_TIMEOUT;
+        assert!(add_part(1, 0, now).is_ok() && add_part(0, 3, now).is_err() && add_part(1, 3, now).is_ok());
+        assert_eq!(uploads.find_payload(PartitionId(1), id), Some(&b"abcabc"[..]));
     }
 }
