@@ -21,6 +21,7 @@ Each file records one design decision: the problem, the options with their figur
 - [The wall time is a range](wall-clock.md)
 - [A doubtful expiry gives a delay or an error](doubtful-expiry.md)
 - [A restore reuses no version](versions-after-a-restore.md)
+- [Continuing from an incomplete history](incomplete-histories.md)
 
 ## Failure detection and overload
 
@@ -130,6 +131,7 @@ Each file records one design decision: the problem, the options with their figur
 - [Change feed](change-feed.md)
 - [Continuous backup and restore to a point in time](continuous-backup.md)
 - [Standby cluster](standby.md)
+- [A promotion cannot stop an isolated cluster](isolated-former-cluster.md)
 
 ## Structure and tests
 

@@ -18,7 +18,7 @@ Leases, membership and recovery do not know about it.
 | An inactive partition names the other cluster in a `TRYAGAIN` | A new frame needs a new native protocol, and means nothing to stock clients |
 | A client keeps the routes of each cluster apart | Ordering them by generation needs the generation in every map |
 | A forced generation is the larger of the last plus two and the wall time | The last plus one can equal that of an unseen switchover |
-| A switchover cannot be cancelled. `promote` undoes a seal | A cancellation needs the standby's consent, and is wanted when that does not answer |
+| A switchover is [cancelled](bugs/0.4.0-U4-switchover-stops-both-sides.md) only with the standby's consent. Otherwise `promote` undoes a seal | A standby that does not answer may be active |
 | Lost writes are read from the former side's change feed | A second format and reader |
 | A proxy's pub/sub hub probes partition 0 every second, and is replaced after a switchover | Keeping its subscriptions needs placements and epochs per cluster in the hub. Servers do not close their own subscribers yet |
 | Clients do not follow a promotion | The only cluster that could refer them is gone |
@@ -92,4 +92,4 @@ An earlier run reported five failed requests during a restart of all servers, be
 
 Seed 846 of `standby-swarm` never caught up (simulated). Its links carried about 13 KB/s, so each log read of 128 KiB exceeded the call timeout of 5 s, and the agent repeated it with the same size.
 A longer timeout would only move the limit. From the second timeout without a stored batch, the agent now divides the size by four, and each write of under 1 s multiplies it again.
-Growth after a fast *read* was rejected, because it would undo each reduction if only the standby's link is slow. A single write that exceeds the timeout by itself still stops the partition's replication.
+Growth after a fast *read* was rejected, because it would undo each reduction if only the standby's link is slow. A single large write is [read in parts](bugs/0.4.0-U8-large-write-stops-standby.md).

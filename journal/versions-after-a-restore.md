@@ -18,6 +18,8 @@ none can exhaust the range.
 
 The versions that stand for an absent key remain log versions. They prove only that the key is absent now and has not been deleted since.
 
+A restore no longer relies on that clock: see [incomplete histories](incomplete-histories.md).
+
 **Limit.** Payload format 3 needs feature version 1. A restore into a cluster whose upgrade is not finalized is refused. The first version only warned, which a reviewer (a model) rejected.
 
 **Test.** `restored_cluster_reuses_no_version_of_its_source`. The simulator does not restore backups, so it never sets an offset.

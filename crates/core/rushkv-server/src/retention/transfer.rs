@@ -94,6 +94,12 @@ struct ReadSize {
 }
 
 impl ReadSize {
+    /// Returns the limits of the encoded `request`, whose size is `max_bytes`.
+    fn new(max_bytes: u32, request: &[u8]) -> Self {
+        let range = decode_extended::<TransferRequest<'_>, _>(request).unzip().1.unwrap_or_default();
+        Self { max_bytes: max_bytes.min(MAX_READ_BYTES) as usize, range }
+    }
+
     /// Returns the reply with `data`, or with the requested part of it.
     fn encode_reply(self, mut status: TransferStatus, mut data: TransferData) -> Vec<u8> {
         let is_large =
@@ -231,11 +237,7 @@ impl Server {
         {
             self.archiver.record_source_time(partition, log_end.time);
         }
-        let create_size = |max_bytes: u32| ReadSize {
-            max_bytes: max_bytes.min(MAX_READ_BYTES) as usize,
-            range: decode_extended(request.commands[0].arguments[3])
-                .map_or_else(PayloadRange::default, |(_, range): (TransferRequest<'_>, _)| range),
-        };
+        let create_size = |max_bytes| ReadSize::new(max_bytes, request.commands[0].arguments[3]);
         let upload_limit_bytes = self.settings.client_buffer_bytes as u64 / 2;
         match transfer {
             TransferRequest::ReadPage { .. } | TransferRequest::ReadLog { max_bytes: 1.., .. }

@@ -1,0 +1,19 @@
+# A promotion cannot stop an isolated cluster
+
+**Claim.** No protocol gives all three: (1) an absent standby delays no request of the active side; (2) `promote` succeeds while the active side is unreachable; (3) after it, the former side
+acknowledges no write and answers no read.
+
+**Argument.** Cut all links between the regions at time T. In run A, the standby's region is destroyed. In run B, it is intact, and is promoted. The active side receives the same messages in both
+runs. By (1), it serves its clients in A without end, so it does in B. By (2), the promotion in B ends. That contradicts (3). The same runs show that an acknowledged write can be lost: by (1), it is
+acknowledged after T, and it never reaches the standby.
+
+| Option | What it gives up |
+|---|---|
+| A lease from the standby or from `replicate` | (1): an outage of the standby, the link or the agent stops the service |
+| A witness in a third region | Nothing of the three, but it is a third site that the deployment lacks. Without it, the runs above remain |
+| `promote` calls the addresses in the control record | It helps only if the former side is reachable, where `replicate` does the same. It would also stop a cluster that the command does not name, for example in a drill |
+
+The order of two promotions has the same limit. If no message has passed between them, only the wall clocks can order them. A difference of the clocks that exceeds the time between the promotions
+keeps the earlier one active. `standby lost` then prints the writes of the other.
+
+The test `known_issue_isolated_former_side_stops_after_a_promotion` shows the first case.
