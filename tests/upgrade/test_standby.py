@@ -66,7 +66,9 @@ class StandbyUpgradeTest(unittest.TestCase):
         with cluster.run_proxy("--reply-timeout=15000") as proxy, connect_proxy(proxy.address) as client:
             self.assertEqual([client.incr(key) for key in KEYS], [self.write_count] * len(KEYS))
             previous_length = client.strlen("large")
-            self.assertEqual(previous_length, (self.write_count > 1) * (LARGE_VALUE_BYTES + self.write_count - 1))
+            self.assertEqual(
+                previous_length, (self.write_count > 1) * (LARGE_VALUE_BYTES + self.write_count - 1)
+            )
             client.set("large", os.urandom(LARGE_VALUE_BYTES + self.write_count))
 
     def switch_sides(self, executable: str, active: DevCluster, standby: DevCluster) -> None:

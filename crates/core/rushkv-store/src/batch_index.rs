@@ -102,4 +102,22 @@ mod tests {
         assert_eq!(expected.writes.len(), 2);
         assert_eq!(format!("{:?}", actual.writes), format!("{:?}", expected.writes));
     }
+
+    #[test]
+    #[should_panic(expected = "two copied writes share a version")]
+    fn known_issue_feed_of_a_standby_gives_each_write_its_own_version() {
+        let mut batch = LogBatch::new(PartitionState::default(), 1 << 20);
+        let (entry, mut mutations) =
+            (EntryId { epoch: Epoch::FIRST, version: Version(9) }, MutationBuffer::default());
+        mutations.push_change(Key::from_user(b"a"), Change::DeleteHeader);
+        let payload = Payload {
+            state: PartitionState::default(),
+            clears_partition: false,
+            mutations: mutations.as_bytes(),
+        };
+        (0..2).for_each(|_| assert_eq!(batch.push_entry(entry, &payload.encode_payload()), Ok(true)));
+        let mut reader = WriteReader::with_separate_writes();
+        reader.push_entry(entry, &batch.into_payload().0, |_| true).unwrap();
+        assert!(reader.writes[0].version < reader.writes[1].version, "two copied writes share a version");
+    }
 }

@@ -374,3 +374,42 @@ fn promotion_reports_the_lost_writes_and_the_former_side_is_seeded_again() {
     assert_eq!(execute_line(&first, "EXISTS lost:2"), Reply::Integer(0));
     assert!(!Command::new(BINARY).args(["standby", "status"]).output().unwrap().status.success());
 }
+
+/// Returns a pair whose second side has been promoted while no agent was running.
+fn start_promoted_pair() -> [TestCluster; 2] {
+    let [first, second] = start_pair();
+    attach_standby(&first, &second, "");
+    let agent = Process(create_command(&first, &second, "replicate").spawn().unwrap());
+    wait_for_standby(&first, &second);
+    drop(agent);
+    common::execute_on_primary(&first.list_addresses()[0], "SET lost 1");
+    run_command(&first, &second, "promote --accept-data-loss").unwrap();
+    [first, second]
+}
+
+#[test]
+fn lost_writes_are_printed_after_a_forced_recovery_of_the_former_side() {
+    let [mut first, second] = start_promoted_pair();
+    first.wait_until_healthy(TIMEOUT).unwrap();
+    // It reaches every member, also one that was evicted during the write.
+    wait_until(TIMEOUT, || first.run_admin(&["verify"])).unwrap();
+    let servers = first.list_nodes(Role::Server);
+    first.kill_nodes(&servers).unwrap();
+    servers[1..].iter().for_each(|name| first.wipe_node(name).unwrap());
+    first.restart_nodes(&servers).unwrap();
+    let _agent = Process(create_command(&first, &second, "replicate").spawn().unwrap());
+    let events = wait_until(TIMEOUT, || {
+        first.accept_data_loss(&[]).ok();
+        run_command(&first, &second, "lost")
+    });
+    let event: Value = serde_json::from_str(&events.unwrap()).unwrap();
+    assert_eq!(event["key"], "lost");
+}
+
+#[test]
+#[should_panic(expected = "the former side has acknowledged a write")]
+fn known_issue_isolated_former_side_stops_after_a_promotion() {
+    let [first, _second] = start_promoted_pair();
+    let reply = common::execute_on_primary(&first.list_addresses()[0], "SET later 1");
+    assert!(reply != "OK", "the former side has acknowledged a write");
+}
