@@ -150,6 +150,17 @@ fn lost_watch_concerns_the_connections_of_its_first_minute_for_ten_minutes() {
 }
 
 #[test]
+#[should_panic(expected = "an update was lost")]
+fn known_issue_transaction_that_reconnects_after_a_minute_loses_an_update() {
+    let mut script = Script::start_cluster(1, |_| {});
+    let closed = watch_key(&mut script, "{w}");
+    script.simulation.world.close_client_end(closed);
+    change_key(&mut script, "{w}");
+    script.run_for(62_000);
+    assert_ne!(execute_on_new_connection(&mut script), COMMITTED, "an update was lost");
+}
+
+#[test]
 fn open_watch_does_not_end_by_age_but_a_lost_one_does() {
     let mut script = Script::start_cluster(1, |_| {});
     let session = watch_key(&mut script, "{w}");
