@@ -8,8 +8,8 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
-from connection import Connection, ErrorReply
-from dev_cluster import DevCluster, run_credentials
+from connection import Command, Connection, ErrorReply
+from dev_cluster import DevCluster, run_credentials, wait_until
 from known_issue import known_issue
 
 # A busy machine causes no failover.
@@ -46,17 +46,72 @@ class RequestTest(unittest.TestCase):
 
     @known_issue("scripts have failed")
     def test_pipeline_of_short_scripts_outlasts_the_reply_timeout_of_the_proxy(self) -> None:
-        connection = self.open_connection(self.enterContext(self.start_cluster().run_proxy()).address)
+        connection = self.connect_proxy(self.start_cluster())
         source = (
             "local sum = 0 for index = 1, 8e6 do sum = sum + index % 7 end return redis.call('INCR', KEYS[1])"
         )
         replies = connection.execute_pipeline([("EVAL", source, 1, "counter")] * 100)
         self.assertEqual(list_error_codes(replies), set(), "scripts have failed")
 
+    def connect_proxy(self, cluster: DevCluster) -> Connection:
+        return self.open_connection(self.enterContext(cluster.run_proxy()).address)
+
+    @known_issue("the transaction is refused")
+    def test_proxy_executes_a_transaction_that_alternates_between_two_large_scripts(self) -> None:
+        connection = self.connect_proxy(self.start_cluster())
+        digests = [
+            connection.execute_command("SCRIPT", "LOAD", f"return {number}" + " " * 20_000)
+            for number in (1, 2)
+        ]
+        calls = [("EVALSHA", digest, 1, "key") for digest in digests] * 1_000
+        reply = connection.execute_pipeline([("MULTI",), *calls, ("EXEC",)])[-1]
+        self.assertNotIn("exceeds the limit", str(reply), "the transaction is refused")
+
+    @known_issue("the transaction is refused")
+    def test_proxy_executes_a_transaction_with_a_script_without_keys(self) -> None:
+        commands: list[Command] = [("MULTI",), ("SET", "key", 1), ("EVAL", "return 1", 0), ("EXEC",)]
+        reply = self.connect_proxy(self.start_cluster()).execute_pipeline(commands)[-1]
+        self.assertNotIn("needs at least one key", str(reply), "the transaction is refused")
+
+    @known_issue("the script is refused")
+    def test_script_without_declared_keys_may_draw_its_key(self) -> None:
+        source = "return redis.call('INCR', 'hits:' .. math.random(16))"
+        replies = self.connect_proxy(self.start_cluster()).execute_pipeline([("EVAL", source, 0)] * 20)
+        self.assertNotIn("ERR", list_error_codes(replies), "the script is refused")
+
+    @known_issue("a later write has taken the item")
+    def test_push_serves_a_blocked_client_of_the_proxy_before_a_later_write(self) -> None:
+        cluster = self.start_cluster()
+        consumer, producer = (
+            self.connect_proxy(cluster),
+            self.open_connection(cluster.fetch_primary("jobs").address),
+        )
+        for _ in range(10):
+            consumer.send_commands([("BLPOP", "jobs", 1)])
+            time.sleep(0.2)
+            popped_item = producer.execute_pipeline([("RPUSH", "jobs", "job"), ("LPOP", "jobs")])[1]
+            self.assertNotEqual(popped_item, b"job", "a later write has taken the item")
+            consumer.read_reply()
+
+    @known_issue("the retention is reset")
+    def test_archive_keeps_its_retention_while_it_is_disabled(self) -> None:
+        directory = self.enterContext(tempfile.TemporaryDirectory(prefix="rushkv-"))
+        cluster = self.start_cluster(f"--server-option=archive={directory}")
+
+        def change_archive(*arguments: str) -> Any:
+            wait_until(
+                lambda: cluster.try_admin("archive", *arguments).returncode == 0, f"archive {arguments}"
+            )
+            return cluster.fetch_status()["retention"].get("archive")
+
+        expected_policy = change_archive("enable", "--retention=30d")
+        change_archive("disable")
+        self.assertEqual(change_archive("enable"), expected_policy, "the retention is reset")
+
     @known_issue("the write has failed")
     def test_write_through_the_proxy_survives_a_stall_of_3_s(self) -> None:
         cluster = self.start_cluster()
-        connection = self.open_connection(self.enterContext(cluster.run_proxy()).address)
+        connection = self.connect_proxy(cluster)
         connection.execute_command("GET", "counter")
         with contextlib.ExitStack() as stack:
             for server in cluster.servers:

@@ -8,9 +8,10 @@ import subprocess
 import threading
 import time
 import unittest
+from unittest.mock import patch
 
 from connection import Connection
-from dev_cluster import DevCluster, fetch_metrics, run_process
+from dev_cluster import DevCluster, fetch_metrics, run_process, wait_until
 from known_issue import known_issue
 from standby_pair import attach_standby, build_standby_command
 
@@ -36,22 +37,51 @@ class SlowLinkTest(unittest.TestCase):
         threading.Thread(target=accept_connections, daemon=True).start()
         return f"127.0.0.1:{listener.getsockname()[1]}"
 
+    def delay_data(self, data: bytes) -> None:
+        """A test replaces it to hold chosen data in the relay."""
+
+    def start_relayed_cluster(self) -> DevCluster:
+        """Returns a cluster of one partition whose clients are routed through relays."""
+        cluster = self.enterContext(DevCluster(3, 1))
+        for server in cluster.servers:
+            with server.keep_stopped(signal.SIGTERM):
+                server.command.append(f"--advertise={self.start_relay(server.address)}")
+            time.sleep(1)
+            cluster.wait_until_healthy()
+        return cluster
+
     def forward_bytes(self, source: socket.socket, destination: socket.socket) -> None:
         with contextlib.suppress(OSError), source, destination:
             destination.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
             while data := source.recv(1 << 18):
+                self.delay_data(data)
                 destination.sendall(data)
                 if self.is_rate_limited:
                     time.sleep(len(data) / self.link_bytes_per_second)
 
+    @known_issue("the uncertain write has overwritten a later one")
+    def test_uncertain_once_request_of_a_proxy_does_not_pass_a_write_of_another_proxy(self) -> None:
+        cluster, release = self.start_relayed_cluster(), threading.Event()
+        self.addCleanup(release.set)
+        addresses = [self.enterContext(cluster.run_proxy()).address for _ in range(2)]
+        first, second = (self.enterContext(contextlib.closing(Connection(each))) for each in addresses)
+        wait_until(lambda: first.execute_command("SET", "key", "initial") == b"OK", "the first write")
+        self.enterContext(
+            patch.object(self, "delay_data", lambda data: b"RKV.ONCE" in data and release.wait())
+        )
+        first.send_commands([("RKV.ONCE", "key", "id", "SET", "key", "earlier")])
+        time.sleep(0.1)
+        first.send_commands([("SET", "other", 1)])
+        first.read_reply()
+        wait_until(lambda: second.execute_command("SET", "key", "later") == b"OK", "the later write")
+        release.set()
+        time.sleep(1)
+        value = second.execute_command("GET", "key")
+        self.assertNotEqual(value, b"earlier", "the uncertain write has overwritten a later one")
+
     @known_issue("the standby lags")
     def test_write_that_takes_7_s_on_the_link_reaches_the_standby(self) -> None:
-        active, standby = (self.enterContext(DevCluster(3, 1)) for _ in range(2))
-        for server in active.servers:
-            with server.keep_stopped(signal.SIGTERM):
-                server.command.append(f"--advertise={self.start_relay(server.address)}")
-            time.sleep(1)
-            active.wait_until_healthy()
+        active, standby = self.start_relayed_cluster(), self.enterContext(DevCluster(3, 1))
         attach_standby(active, standby)
         with active.run_proxy() as proxy, contextlib.closing(Connection(proxy.address)) as connection:
             connection.execute_command("SET", "key", os.urandom(7_000_000))

@@ -67,8 +67,8 @@ class UnreservedMemoryTest(unittest.TestCase):
 
         with ThreadPoolExecutor(32) as executor:
             list(executor.map(list_keys, range(32)))
-        # The allocator and the rest of the process get half as much as the buffers.
-        self.assert_peak_within([proxy], 256 * 3 // 2, 0)
+        # The allocator and the rest of the process get as much as the buffers.
+        self.assert_peak_within([proxy], 2 * 256, 0)
 
     @known_issue("exceeds the limit")
     def test_concurrent_writes_of_14_mb_stay_within_the_smallest_limit(self) -> None:

@@ -298,6 +298,19 @@ fn new_primary_refuses_the_rest_of_an_unnamed_pipeline_after_any_pause_until_a_r
 }
 
 #[test]
+#[should_panic(expected = "the new primary still refuses the slot")]
+fn known_issue_new_primary_refuses_an_unknown_library_that_neither_pauses_nor_repeats() {
+    let script = &mut Script::start_cluster(1, |_| {});
+    let session = redirect_before_failover(script, "");
+    (0..100).for_each(|number| {
+        script.send_lines(session, &format!("SET {{a}} {number}"));
+        script.run_for(20);
+    });
+    let last_reply = (0..100).map(|_| script.read_session_text(session)).last();
+    assert_eq!(last_reply.as_deref(), Some("OK"), "the new primary still refuses the slot");
+}
+
+#[test]
 fn new_primary_serves_a_redirected_connection_that_is_never_silent() {
     // With the second text, each read ends within a request, so the burst never ends either.
     for (prefix, text) in [("", "INCR {a}\n"), ("INCR ", "{a}\nINCR ")] {

@@ -1,6 +1,6 @@
 //! Open bugs, each as a script of the correct behavior that is expected to fail. Others are beside the scripts of their rule.
 
-use rushkv_sim::driver::Endpoint;
+use rushkv_sim::driver::{Endpoint, LinkEffect};
 use rushkv_sim::plan::FaultKind;
 
 use crate::harness::{CRASH, MANAGERS, POWER_LOSS, Script};
@@ -96,4 +96,18 @@ fn known_issue_expired_event_is_late_after_a_change_of_primary() {
     script.inject_fault(&[primary], FaultKind::Drain, LONG_OUTAGE_MS);
     script.run_for(3_300);
     assert!(!script.simulation.operator.sessions[&subscriber].0.is_empty(), "the expired event is late");
+}
+
+#[test]
+#[should_panic(expected = "the write has no event")]
+fn known_issue_write_right_after_config_set_at_a_server_has_no_event() {
+    let mut script = Script::start_cluster(1, |_| {});
+    let [primary, backup, _] = script.get_members();
+    let [writer, subscriber, operator] = [primary, backup, backup].map(|server| script.open_session(server));
+    script.execute_in_session(subscriber, "SUBSCRIBE __keyevent@0__:set");
+    script.impair_link(&[backup], &[primary], LinkEffect::DelayMs(10), 1_000);
+    assert_eq!(script.execute_in_session(operator, "CONFIG SET notify-keyspace-events E$"), "OK");
+    assert_eq!(script.execute_in_session(writer, "SET {e} 1"), "OK");
+    script.run_for(2_000);
+    assert!(!script.simulation.operator.sessions[&subscriber].0.is_empty(), "the write has no event");
 }

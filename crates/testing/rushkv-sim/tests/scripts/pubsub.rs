@@ -150,6 +150,30 @@ fn planned_change_loses_no_message_although_the_managers_are_slow() {
 }
 
 #[test]
+#[should_panic(expected = "acknowledged messages are lost")]
+fn known_issue_planned_change_loses_messages_whose_commit_takes_seconds() {
+    let script = &mut Script::start_cluster(1, |plan| {
+        plan.topology.server_count = 4;
+        (plan.tuning.min_failure_timeout_ms, plan.tuning.max_failure_timeout_ms) = (3_000, 3_000);
+    });
+    script.simulation.start_pubsub(1).unwrap();
+    let (start_time, primary) = (script.simulation.world.now, script.get_primary());
+    script.inject_fault(&script.list_members(), FaultKind::SlowDiskMs(700), 5_000);
+    script.run_for(100);
+    script.inject_fault(&[primary], FaultKind::Shutdown, 30_000);
+    script.wait_until(|script| script.get_primary() != primary);
+    script.run_for(5_000);
+    let end_time = script.simulation.world.now;
+    script.run_for(500);
+    // A subscriber that is disconnected knows that it may have missed messages.
+    assert_eq!(script.simulation.get_hub_eviction_count(), 0);
+    script
+        .simulation
+        .check_hub_completeness(start_time..end_time)
+        .expect("a connected subscriber has missed a message");
+}
+
+#[test]
 fn subscribers_of_a_failed_server_are_no_longer_counted() {
     run_script(|script| {
         let [primary, backup, _] = script.get_members();
