@@ -6,10 +6,72 @@ use crate::arguments::{ArgumentMap, parse_i64};
 use crate::collection::Collection;
 use crate::context::Context;
 use crate::decimal::Decimal;
-use crate::error::{CommandError, INTEGER_OVERFLOW, NOT_A_FLOAT, Result, fail_with};
+use crate::error::{CommandError, Failure, INTEGER_OVERFLOW, NOT_A_FLOAT, Result, fail_with};
 use crate::field_deadlines::{ExpiringHash, Field};
 use crate::scan::scan_collection;
 use crate::view::ObjectType::Hash;
+use crate::view::{Header, Key};
+
+impl<'a> Context<'a> {
+    /// Opens the hash `key` for a command whose result depends only on the fields `names`. Other fields may have a
+    /// doubtful deadline, or remain from a purge of this request that has reached its limit.
+    #[inline]
+    fn open_hash_fields<'k>(
+        &self,
+        key: &'k [u8],
+        names: impl Iterator<Item = &'k [u8]> + Clone,
+    ) -> Result<Collection<'k>>
+    where
+        'a: 'k,
+    {
+        match self.open_collection(key, Hash) {
+            Err(failure @ (Failure::DoubtfulTime | Failure::ExpiredKey)) => {
+                self.open_unexpired_fields(key, names, failure)
+            }
+            result => result,
+        }
+    }
+
+    /// Opens the hash `key`, for which [`Self::get_header`] has returned `failure`, if neither it nor one of `names` may have expired.
+    #[cold]
+    fn open_unexpired_fields<'k>(
+        &self,
+        key: &'k [u8],
+        names: impl Iterator<Item = &'k [u8]> + Clone,
+        failure: Failure,
+    ) -> Result<Collection<'k>>
+    where
+        'a: 'k,
+    {
+        let Some(header) = self.view.get_header(Key::from_user(key))? else { return Err(failure) };
+        let is_purged = header.version == self.environment.get_write_version();
+        let needs_purge = matches!(failure, Failure::ExpiredKey) && !is_purged;
+        if needs_purge
+            || header.get_field_deadlines().is_none()
+            || header.is_hash_without_members()
+            || self.environment.has_passed(header.get_deadline())?
+        {
+            return Err(failure);
+        }
+        let Header { member_count, expires_at, value: header_value, .. } = header;
+        let hash = Collection {
+            view: self.view,
+            key: Key::from_user(key),
+            object_type: Hash,
+            member_count,
+            expires_at,
+            header_value,
+        };
+        let mut fields = ExpiringHash::new(hash);
+        fields.load_fields(names.clone())?;
+        for name in names {
+            if self.environment.has_passed(fields.load_field(name)?.and_then(|field| field.deadline))? {
+                return Err(failure);
+            }
+        }
+        Ok(hash)
+    }
+}
 
 /// Opens the hash in argument 1, and reads the field in argument 2.
 #[inline]
@@ -17,7 +79,7 @@ fn read_field<'a, 'c: 'a>(
     context: &Context<'c>,
     arguments: &[&'a [u8]],
 ) -> Result<(Collection<'a>, Option<&'a [u8]>)> {
-    let hash = context.open_collection(arguments[1], Hash)?;
+    let hash = context.open_hash_fields(arguments[1], std::iter::once(arguments[2]))?;
     Ok((hash, hash.get_value(arguments[2])?))
 }
 
@@ -33,7 +95,7 @@ pub(crate) fn execute_hget(context: &mut Context<'_>, arguments: &[&[u8]]) -> Re
 }
 
 pub(crate) fn execute_hmget(context: &mut Context<'_>, arguments: &[&[u8]]) -> Result {
-    let hash = context.open_collection(arguments[1], Hash)?;
+    let hash = context.open_hash_fields(arguments[1], arguments[2..].iter().copied())?;
     context.reply.write_array_header(arguments.len() - 2);
     for field in &arguments[2..] {
         context.reply.write_optional_bulk(hash.get_value(field)?);
@@ -91,7 +153,7 @@ fn set_fields(context: &mut Context<'_>, arguments: &[&[u8]], command_name: &str
     let (pairs, []) = arguments[2..].as_chunks() else {
         return fail_with(CommandError::from_arity(command_name));
     };
-    let hash = context.open_collection(arguments[1], Hash)?;
+    let hash = context.open_hash_fields(arguments[1], pairs.iter().map(|&[name, _]| name))?;
     if !hash.header_value.is_empty() {
         let fields = pairs.iter().map(|&[name, value]| (name, Some(Field { value, deadline: None })));
         return replace_expiring_fields(context, hash, fields).map(|[added_count, _]| added_count);
@@ -128,7 +190,7 @@ pub(crate) fn execute_hsetnx(context: &mut Context<'_>, arguments: &[&[u8]]) -> 
 }
 
 pub(crate) fn execute_hdel(context: &mut Context<'_>, arguments: &[&[u8]]) -> Result {
-    let hash = context.open_collection(arguments[1], Hash)?;
+    let hash = context.open_hash_fields(arguments[1], arguments[2..].iter().copied())?;
     if hash.header_value.is_empty() {
         return context.remove_members(arguments, Hash);
     }

@@ -121,3 +121,61 @@ fn unconfirmed_time_delays_only_requests_that_depend_on_a_future_deadline() {
         assert_eq!(partition.run_line(line), expected, "{line}");
     }
 }
+
+#[test]
+fn doubtful_field_delays_only_requests_that_depend_on_it() {
+    for (line, expected) in [
+        ("HGET hash plain", "$1 1"),
+        ("HMGET hash far absent", "*2 $1 1 $-1"),
+        ("HSET hash new 1", ":1"),
+        ("HINCRBY hash plain 1", ":2"),
+        ("HDEL hash plain", ":1"),
+        ("HGET hash doubtful", ""),
+        ("HSET hash new 1 doubtful 2", ""),
+        ("HDEL hash plain doubtful", ""),
+        ("HLEN hash", ""),
+        ("HGETALL hash", ""),
+        // The write would keep the TTL of a key that may have expired with its last field.
+        ("HSET only new 1", ""),
+        ("HGET list field", ""),
+    ] {
+        let mut partition = create_partition();
+        partition.latest_wall_time = partition.now;
+        partition.check_script(&[
+            ("HSET hash plain 1", ":1"),
+            ("HSETEX hash PXAT 3000 FIELDS 1 doubtful 1", ":1"),
+            ("HSETEX hash PXAT 45000 FIELDS 1 far 1", ":1"),
+            ("HSETEX only PXAT 3000 FIELDS 1 doubtful 1", ":1"),
+        ]);
+        partition.latest_wall_time = 5_000;
+        assert_eq!(partition.run_line(line), expected, "{line}");
+    }
+}
+
+/// Returns a partition with a hash that has more expired fields than one write can delete, and the key of that hash.
+fn create_hash_with_long_key() -> (Partition, String) {
+    let (mut partition, key) = (Partition::default(), "k".repeat(1_000));
+    partition.run_line(&format!("HSET {key} plain 1"));
+    for start in (0..20_000).step_by(1_000) {
+        let fields: String = (start..start + 1_000).map(|index| format!(" {index} 1")).collect();
+        assert_eq!(partition.run_line(&format!("HSETEX {key} PXAT 5000 FIELDS 1000{fields}")), ":1");
+    }
+    partition.now = 5_000;
+    (partition, key)
+}
+
+#[test]
+#[should_panic(expected = "the first attempt fails")]
+fn known_issue_long_key_lowers_the_purge_limit_for_a_command_on_the_whole_hash() {
+    let (mut partition, key) = create_hash_with_long_key();
+    assert_eq!(partition.run_line(&format!("HLEN {key}")), ":1", "the first attempt fails");
+}
+
+#[test]
+fn unexpired_field_is_usable_while_a_purge_is_incomplete() {
+    let (mut partition, key) = create_hash_with_long_key();
+    assert_eq!(partition.run_line(&format!("HGET {key} plain")), "$1 1");
+    assert_eq!(partition.run_line(&format!("HINCRBY {key} plain 1")), ":2");
+    assert!(partition.run_line(&format!("HGET {key} 9999")).starts_with("-ERR"));
+    assert_eq!(partition.run_line(&format!("HGETALL {key}")), "*2 $5 plain $1 2");
+}

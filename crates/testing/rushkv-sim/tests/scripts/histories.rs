@@ -298,6 +298,17 @@ fn differing_primary_stops_serving_before_the_first_finalization() {
 }
 
 #[test]
+#[should_panic(expected = "the differing backup remains")]
+fn known_issue_differing_backup_remains_a_member_before_the_first_finalization() {
+    let mut script = Script::start_cluster(1, |plan| plan.has_upgrade = true);
+    let [_, backup, _] = script.get_members();
+    script.simulation.ignore_replicas();
+    corrupt_replica(&mut script, backup);
+    verify_partition(&mut script);
+    assert!(script.count_probe("replication_eviction_proposed") > 0, "the differing backup remains");
+}
+
+#[test]
 fn forced_recovery_chooses_one_of_two_differing_members_and_keeps_the_other() {
     let mut script = Script::start_cluster(1, |_| {});
     let [first, second, _] = script.get_members();
