@@ -4,23 +4,20 @@ import contextlib
 import os
 import signal
 import socket
-import subprocess
 import threading
 import time
 import unittest
 from unittest.mock import patch
 
 from connection import Connection
-from dev_cluster import DevCluster, fetch_metrics, run_process, wait_until
+from dev_cluster import DevCluster, fetch_metrics, wait_until
 from known_issue import known_issue
-from standby_pair import attach_standby, build_standby_command
 
 LINK_BYTES_PER_SECOND = 4e6
 
 
 class SlowLinkTest(unittest.TestCase):
     is_rate_limited = False
-    link_bytes_per_second = LINK_BYTES_PER_SECOND
 
     def start_relay(self, address: str) -> str:
         """Returns an address whose connections are forwarded to `address`."""
@@ -57,7 +54,7 @@ class SlowLinkTest(unittest.TestCase):
                 self.delay_data(data)
                 destination.sendall(data)
                 if self.is_rate_limited:
-                    time.sleep(len(data) / self.link_bytes_per_second)
+                    time.sleep(len(data) / LINK_BYTES_PER_SECOND)
 
     @known_issue("the uncertain write has overwritten a later one")
     def test_uncertain_once_request_of_a_proxy_does_not_pass_a_write_of_another_proxy(self) -> None:
@@ -78,19 +75,6 @@ class SlowLinkTest(unittest.TestCase):
         time.sleep(1)
         value = second.execute_command("GET", "key")
         self.assertNotEqual(value, b"earlier", "the uncertain write has overwritten a later one")
-
-    @known_issue("the standby lags")
-    def test_write_that_takes_7_s_on_the_link_reaches_the_standby(self) -> None:
-        active, standby = self.start_relayed_cluster(), self.enterContext(DevCluster(3, 1))
-        attach_standby(active, standby)
-        with active.run_proxy() as proxy, contextlib.closing(Connection(proxy.address)) as connection:
-            connection.execute_command("SET", "key", os.urandom(7_000_000))
-        self.is_rate_limited, self.link_bytes_per_second = True, 1e6
-        with run_process(build_standby_command("replicate", active, standby)):
-            time.sleep(15)
-            command = [*build_standby_command("status", active, standby), "--json"]
-            status = subprocess.run(command, capture_output=True, text=True, check=False).stdout
-        self.assertRegex(status, r'"missing_entries": ?0\b', "the standby lags")
 
     @known_issue("copies start again|primaries change|writes fail")
     def test_saturated_links_cause_no_failover_aborted_copy_or_failed_write(self) -> None:

@@ -111,3 +111,17 @@ fn known_issue_write_right_after_config_set_at_a_server_has_no_event() {
     script.run_for(2_000);
     assert!(!script.simulation.operator.sessions[&subscriber].0.is_empty(), "the write has no event");
 }
+
+#[test]
+#[should_panic(expected = "the flush fails after the correction")]
+fn known_issue_flush_fails_after_the_correction_of_clocks_that_were_ahead() {
+    let mut script = Script::start_cluster(1, |_| {});
+    script.simulation.ignore_histories();
+    for (offset_ms, command) in [(3_600_000, "SET {s}:key 1"), (0, "FLUSHALL")] {
+        script.simulation.world.clocks.iter_mut().for_each(|clock| clock.wall_offset_ms = offset_ms);
+        script.run_for(61_000);
+        let session = script.open_session(script.get_primary());
+        let reply = script.execute_in_session(session, command);
+        assert!(reply == "OK" || command != "FLUSHALL", "the flush fails after the correction: {reply}");
+    }
+}

@@ -1,0 +1,53 @@
+"""Uncertain or abandoned writes that take effect after a later command of another process."""
+
+import contextlib
+import time
+import unittest
+
+from connection import Connection, ErrorReply
+from dev_cluster import DevCluster, wait_until
+from known_issue import known_issue
+from test_requests import SERVER_OPTIONS
+
+
+class LateWriteTest(unittest.TestCase):
+    def setUp(self) -> None:
+        cluster = self.enterContext(DevCluster(3, 1, SERVER_OPTIONS))
+        cluster.wait_until_healthy()
+        self.proxy = self.enterContext(cluster.run_proxy())
+        addresses = self.proxy.address, cluster.fetch_primary("key").address
+        self.proxied, self.direct = (
+            self.enterContext(contextlib.closing(Connection(each))) for each in addresses
+        )
+        wait_until(lambda: self.proxied.execute_command("SET", "key", "initial") == b"OK", "the first write")
+
+    @known_issue("the closed client has overwritten a later write")
+    def test_write_of_a_closed_client_of_the_proxy_does_not_follow_a_write_at_a_server(self) -> None:
+        with self.proxy.keep_frozen():
+            time.sleep(0.1)
+            self.proxied.send_commands([("SET", "key", "earlier")])
+            self.proxied.close()
+            time.sleep(0.1)
+            is_acknowledged = self.direct.execute_command("SET", "key", "later") == b"OK"
+        time.sleep(1)
+        value = self.direct.execute_command("GET", "key")
+        self.assertFalse(
+            is_acknowledged and value == b"earlier", "the closed client has overwritten a later write"
+        )
+
+    @known_issue("the uncertain script has taken effect after a read")
+    def test_read_does_not_pass_an_uncertain_script_that_is_running(self) -> None:
+        loop = "for index = 1, ARGV[1] do tostring(index + 0.5) end"
+        start_time = time.monotonic()
+        self.direct.execute_command("EVAL_RO", loop, 1, "key", 300_000)
+        # The script ends between the reply timeout of 1.5 s and the limit of 4 s.
+        iteration_count = int(300_000 * 2.5 / (time.monotonic() - start_time))
+        source = f"{loop} return redis.call('SET', KEYS[1], 'script')"
+        reply = self.proxied.execute_command("EVAL", source, 1, "key", iteration_count)
+        first_value = self.direct.execute_command("GET", "key")
+        time.sleep(3)
+        values = first_value, self.direct.execute_command("GET", "key")
+        self.assertFalse(
+            isinstance(reply, ErrorReply) and values == (b"initial", b"script"),
+            "the uncertain script has taken effect after a read",
+        )
