@@ -7,6 +7,18 @@ const END_MARKER: u8 = 0xff;
 const INVALID_ENTRY: Error = Error::Malformed("an entry of a packed collection has an unknown encoding");
 const WRONG_SIZE: Error = Error::Malformed("the header of a packed collection does not match its contents");
 
+/// The lengths of strings whose listpack entry ends with a size of all 1 bits. Valkey 9.1.0 to 9.1.2 and Redis 8.8 to 8.10 expect
+/// that size in one byte less than other versions, and each version aborts when it reads the other form.
+const UNPORTABLE_STRING_LENGTHS: [usize; 3] = [0x3fff - 5, 0x1f_ffff - 5, 0xfff_ffff - 5];
+
+/// Fails if no listpack with `string` is valid in all versions of Redis and Valkey.
+pub(crate) fn check_portable_string(string: &[u8]) -> Result<()> {
+    match UNPORTABLE_STRING_LENGTHS.contains(&string.len()) {
+        true => Err(Error::UnportableString(string.len())),
+        false => Ok(()),
+    }
+}
+
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Packing {
     /// Redis 7 and later.
@@ -148,9 +160,8 @@ impl ListpackWriter {
         let size = tag.len() + contents.len();
         self.entries.extend_from_slice(tag);
         self.entries.extend_from_slice(contents);
-        // These are the limits of Redis 7.2, whose format the payload declares. A reader derives the length from the size.
         let last_group =
-            [0x80, 0x3fff, 0x1f_ffff, 0xfff_ffff].into_iter().filter(|&limit| size >= limit).count();
+            [0x80, 0x4000, 0x20_0000, 0x1000_0000].into_iter().filter(|&limit| size >= limit).count();
         for group in (0..=last_group).rev() {
             self.entries.push((size >> (7 * group)) as u8 & 0x7f | u8::from(group < last_group) << 7);
         }
@@ -169,14 +180,14 @@ mod tests {
     use super::*;
 
     #[test]
-    fn entry_sizes_have_the_length_that_redis_7_expects() {
-        let expectations: [(usize, &[u8]); 3] =
-            [(16_382, &[0x7f, 0xfe]), (16_383, &[0, 0xff, 0xff]), (2_097_151, &[0, 0xff, 0xff, 0xff])];
-        for (entry_size, expected) in expectations {
-            let mut writer = ListpackWriter::default();
-            writer.push_string(&vec![b'x'; entry_size - 5]);
-            assert_eq!(&writer.entries[entry_size..], expected);
-            assert_eq!(read_listpack_entry(&mut Input(&writer.entries)).unwrap().len(), entry_size - 5);
+    fn portable_strings_are_those_whose_entry_size_has_the_length_that_redis_7_expects() {
+        let string = vec![b'x'; 2_097_150];
+        for length in (16_370..16_390).chain(2_097_140..2_097_150) {
+            let (mut writer, entry_size) = (ListpackWriter::default(), length + 5);
+            writer.push_string(&string[..length]);
+            let expected_length = 2 + usize::from(entry_size >= 16_383) + usize::from(entry_size >= 2_097_151);
+            let is_portable = writer.entries.len() - entry_size == expected_length;
+            assert_eq!(check_portable_string(&string[..length]).is_ok(), is_portable, "{length}");
         }
     }
 }

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use crate::packed::{ListpackWriter, Packing};
+use crate::packed::{ListpackWriter, Packing, check_portable_string};
 use crate::payload::PayloadWriter;
 use crate::reader::Reader;
 use crate::value::{REDIS_STREAM_4, REDIS_STREAM_5, STREAM_1, STREAM_3};
@@ -166,7 +166,8 @@ impl<'a> Reader<'a> {
 
 impl PayloadWriter {
     /// Starts and completes a stream.
-    pub fn from_stream(StreamValue { counters, entries, groups }: &StreamValue<'_>) -> Self {
+    pub fn from_stream(StreamValue { counters, entries, groups }: &StreamValue<'_>) -> Result<Self> {
+        entries.iter().flat_map(|(_, strings)| strings).try_for_each(|string| check_portable_string(string))?;
         let mut writer = Self::start_collection(STREAM_3, entries.len().div_ceil(NODE_ENTRY_COUNT) as u64);
         writer.version = STREAM_3_VERSION;
         for node in entries.chunks(NODE_ENTRY_COUNT) {
@@ -180,7 +181,7 @@ impl PayloadWriter {
         writer.write_length(counters.added_count);
         writer.write_length(groups.len() as u64);
         groups.iter().for_each(|group| writer.write_group(group));
-        writer
+        Ok(writer)
     }
 
     fn write_group(&mut self, StreamGroup { name, position, consumers }: &StreamGroup<'_>) {

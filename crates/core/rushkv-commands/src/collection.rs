@@ -14,7 +14,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::arguments::ArgumentMap;
 use crate::context::Context;
-use crate::error::{CORRUPT_DATA, Result};
+use crate::error::{CORRUPT_DATA, Failure, Result};
 use crate::mutation::Change;
 use crate::view::{ElementScan, Header, Key, ObjectType, View};
 
@@ -166,12 +166,35 @@ impl<'a> Collection<'a> {
     /// Visits all members in hash order. Fails if their number is not that in the header.
     #[inline]
     pub(crate) fn visit_members(&self, mut visit: impl FnMut(Member<'a>) -> Result) -> Result {
-        let mut visited_count = 0;
-        self.scan_members(MEMBERS_START, self.member_count, |member| {
-            visited_count += 1;
-            visit(member)
+        let visited_count = self.scan_counted_elements(SCORES_START, self.member_count, |element, value| {
+            visit(decode_member_element(element, value).ok_or(CORRUPT_DATA)?)
         })?;
         if visited_count == self.member_count { Ok(()) } else { Err(CORRUPT_DATA.into()) }
+    }
+
+    /// Visits all elements. A command must call this before it copies them, or deletes the header of a hash without them.
+    pub(crate) fn visit_all_elements(&self, visit: impl FnMut(&'a [u8], &'a [u8]) -> Result) -> Result {
+        let &Self { object_type, member_count, expires_at, header_value: value, .. } = self;
+        let header = Header { object_type, expires_at, version: Version::NONE, member_count, value };
+        self.scan_counted_elements(SCORES_END, header.get_element_count(), visit).map(drop)
+    }
+
+    /// Visits the elements below `end`, of which the header counts `expected_count`, and returns their number. A hash that has more
+    /// is damaged.
+    #[inline]
+    fn scan_counted_elements(
+        &self,
+        end: &[u8],
+        expected_count: u64,
+        mut visit: impl FnMut(&'a [u8], &'a [u8]) -> Result,
+    ) -> Result<u64> {
+        let limit = expected_count.saturating_add(u64::from(self.object_type == ObjectType::Hash));
+        let (scan, mut count) = (ElementScan { start: MEMBERS_START, end, is_reverse: false, limit }, 0);
+        self.scan_elements(scan, |element, value| {
+            count += 1;
+            if count > expected_count { Err(Failure::DamagedHash) } else { visit(element, value) }
+        })?;
+        Ok(count)
     }
 
     /// Returns up to `limit` members, from the hash `start_hash` on.
@@ -246,6 +269,9 @@ impl<'a> Context<'a> {
     /// Saves `collection` after the removal of `removed_count` members, if there were any.
     pub(crate) fn save_removals(&mut self, collection: &Collection<'_>, removed_count: u64) -> Result {
         if removed_count > 0 {
+            if collection.object_type == ObjectType::Hash && removed_count >= collection.member_count {
+                collection.visit_all_elements(|_, _| Ok(()))?;
+            }
             self.save_collection(
                 collection,
                 collection.member_count.checked_sub(removed_count).ok_or(CORRUPT_DATA)?,

@@ -41,6 +41,13 @@ const WORK_UNITS_PER_ARGUMENT: u64 = 2;
 const TOO_MANY_EXPIRED_FIELDS: CommandError =
     CommandError::new_refusal("ERR more fields have expired than one request can delete; repeat the request");
 
+impl CommandError {
+    /// Returns whether a repetition of the request continues a purge. A script appends its position to the error.
+    pub(crate) fn is_purge_incomplete(&self) -> bool {
+        self.as_bytes().starts_with(TOO_MANY_EXPIRED_FIELDS.as_bytes())
+    }
+}
+
 /// A condition of a transaction: `key` has not been written since it was watched.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Watch<'a> {
@@ -582,7 +589,7 @@ impl<'a> Execution<'a> {
         error: &CommandError,
         commands: &[Command<'_>],
     ) -> std::result::Result<(), Miss> {
-        if !error.as_bytes().starts_with(TOO_MANY_EXPIRED_FIELDS.as_bytes()) {
+        if !error.is_purge_incomplete() {
             return Ok(());
         }
         self.overlay = Overlay::new(self.overlay.get_base());

@@ -408,6 +408,8 @@ impl<'a> ExpiringHash<'a> {
             return Ok(());
         } else if !added_deadlines.is_empty() {
             context.require_feature_version("the expiry of a field")?;
+        } else if member_count == 0 {
+            self.hash.visit_all_elements(|_, _| Ok(()))?;
         }
         let [earliest, latest] =
             [false, true].map(|is_latest| self.find_remaining_deadline(&removed_deadlines, is_latest));

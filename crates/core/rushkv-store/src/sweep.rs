@@ -6,6 +6,7 @@ use rushkv_types::{ReplicaId, Version, WallTime};
 
 use crate::layout;
 use crate::object::OwnedHeader;
+use crate::payload::PartitionState;
 use crate::scan::{HeaderScan, MAX_STEP_BYTES, find_step_end, read_snapshot, scan_headers};
 
 /// A step of the sweep ends once it has read this many bytes per requested header.
@@ -215,10 +216,25 @@ pub(crate) struct SweepProgress {
     pub is_audited: bool,
     /// The current pass has found a damaged hash, or has omitted the first keys.
     is_audit_incomplete: bool,
+    /// The last version that another primary may have written.
+    inherited_version: Option<Version>,
+    /// The engine has that version, so a step sees all damage.
+    can_audit: bool,
     has_started: bool,
 }
 
 impl SweepProgress {
+    /// Returns whether `keyspace` may have keys to clean up. A damaged hash may not count as an expiring key in `state`.
+    pub fn needs_pass(&self, keyspace: Keyspace, state: &PartitionState) -> bool {
+        state.get_expiring_count(keyspace) > 0 || (keyspace == Keyspace::User && !self.is_audited && self.can_audit)
+    }
+
+    /// Call this before each step, with the committed `state`.
+    pub fn update_audit(&mut self, state: &PartitionState, committed_version: Version, persisted_version: Version) {
+        self.can_audit = persisted_version >= *self.inherited_version.get_or_insert(committed_version);
+        self.is_audited |= state.key_count == 0;
+    }
+
     /// Returns whether the next step of the user keys starts at a random position. Otherwise changes of primary that are more
     /// frequent than passes would keep the sweep from the last keys. `step_count` is the length of a pass.
     pub fn take_random_start(&mut self, step_count: u64) -> bool {
@@ -230,7 +246,7 @@ impl SweepProgress {
 
     pub fn record_page(&mut self, page: &SweepPage) {
         self.cursors[page.keyspace as usize] = page.next_cursor;
-        self.is_audit_incomplete |= page.expired_keys.iter().any(|(key, _)| key.is_damaged());
+        self.is_audit_incomplete |= !self.can_audit || page.expired_keys.iter().any(|(key, _)| key.is_damaged());
         if page.keyspace == Keyspace::User && page.next_cursor == 0 {
             self.is_audited = !std::mem::take(&mut self.is_audit_incomplete);
         }

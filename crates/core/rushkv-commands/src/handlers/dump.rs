@@ -43,7 +43,8 @@ pub(crate) fn execute_dump(context: &mut Context<'_>, arguments: &[&[u8]]) -> Re
         ObjectType::List => PayloadWriter::start_list(member_count),
         ObjectType::Stream => PayloadWriter::from_stream(
             &Stream::open(context, arguments[1])?.ok_or(CORRUPT_DATA)?.read_value()?,
-        ),
+        )
+        .map_err(|error| format!("ERR the stream cannot be dumped: {error}; read it with XRANGE"))?,
     };
     let check_size = |writer: &PayloadWriter| {
         check_limit("reply", writer.get_size(), MAX_REPLY_BYTES).map_err(Failure::Oversized)

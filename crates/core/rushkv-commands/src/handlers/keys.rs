@@ -101,13 +101,7 @@ fn copy_key(
         replaced_header => context.replace_key(destination, replaced_header)?,
     }
     let destination = Key::from_user(destination);
-    let scan = ElementScan {
-        start: MEMBERS_START,
-        end: SCORES_END,
-        is_reverse: false,
-        limit: header.get_element_count(),
-    };
-    context.open_collection(source, header.object_type)?.scan_elements(scan, |element, value| {
+    context.open_collection(source, header.object_type)?.visit_all_elements(|element, value| {
         context.mutations.push_change(destination, Change::PutElement { element, value });
         context.check_output_size()
     })?;

@@ -83,6 +83,10 @@ fn repeated_reads_delete_any_number_of_expired_fields() {
         |partition| partition.run_line("EVAL return(redis.call('HLEN',KEYS[1])) 1 h"),
         ":1",
     );
+    check_repeated_request(
+        |partition| partition.run_line("RKV.ONCE h id EVAL return(redis.call('HLEN',KEYS[1])) 1 h"),
+        ":1",
+    );
     check_repeated_request(|partition| partition.run_lines(&["INCR n", "HLEN h"], &[]), "*2 :1 :1");
 }
 

@@ -138,11 +138,11 @@ impl Store {
         Instant::NEVER
     }
 
-    /// Returns whether the sweep has read only a part of a keyspace that has keys with an expiry.
+    /// Returns whether the sweep has read only a part of a keyspace that needs it.
     fn is_pass_open(&self, (id, keyspace): (PartitionId, Keyspace)) -> bool {
         self.partitions.get(id.to_index()).and_then(Option::as_ref).is_some_and(|partition| {
             partition.sweep.cursors[keyspace as usize] != 0
-                && partition.cache.state.get_expiring_count(keyspace) > 0
+                && partition.sweep.needs_pass(keyspace, &partition.cache.state)
         })
     }
 
@@ -182,8 +182,11 @@ impl Store {
             let (id, keyspace) = self.sweep.hand;
             let partition = get_partition_mut(&mut self.partitions, id);
             let (promotion, state) = (partition.promotion, partition.cache.state);
-            if state.get_expiring_count(keyspace) == 0 || partition.is_backup() || state.mode != Mode::Active
-            {
+            if !partition.is_open || partition.is_backup() || state.mode != Mode::Active {
+                continue;
+            }
+            partition.sweep.update_audit(&state, partition.committed_version, partition.persisted_version);
+            if !partition.sweep.needs_pass(keyspace, &state) {
                 continue;
             }
             self.sweep.step_count += 1;

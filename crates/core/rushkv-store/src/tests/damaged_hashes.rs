@@ -193,7 +193,7 @@ fn visit_damaged_hashes(mut check: impl FnMut(&mut Harness, StoredHash, &mut Ran
     let mut damaged_count = 0;
     for seed in 0..1_500 {
         let (mut harness, mut random) = (create_harness(seed), Random::new(seed));
-        harness.run_command("SET other 1 EX 3600");
+        harness.run_command("SET other 1");
         write_random_fields(&mut harness, &mut random, 8);
         harness.run_checkpoint();
         let outdated = StoredHash::read_engine(&harness.engine);
@@ -260,6 +260,66 @@ fn a_damaged_hash_with_deadlines_is_repaired_while_it_is_written() {
             harness.run_checkpoint();
         }
         assert!(StoredHash::read_engine(&harness.engine).is_consistent());
+    });
+}
+
+/// Calls `check` with each damaged hash whose header has lost all deadlines, and with the names of its fields.
+fn visit_hashes_without_deadlines(mut check: impl FnMut(&mut Harness, Vec<String>)) {
+    let mut hash_count = 0;
+    visit_damaged_hashes(|harness, stored, _| {
+        if Header::decode_from(&stored.header).unwrap().ignores_field_deadlines() {
+            hash_count += 1;
+            check(harness, stored.list_fields().into_keys().collect());
+        }
+    });
+    assert!(hash_count > 20, "only {hash_count} headers have lost all deadlines");
+}
+
+#[test]
+fn a_deletion_from_a_damaged_hash_keeps_the_other_fields_and_leaves_no_element() {
+    for (command, expected) in [("HDEL h", ":1\r\n"), ("HGETDEL h FIELDS 1", "*1\r\n$1\r\nv\r\n")] {
+        visit_hashes_without_deadlines(|harness, fields| {
+            for field in fields {
+                assert_eq!(harness.run_command(&format!("{command} {field}")), expected);
+            }
+            harness.run_checkpoint();
+            assert!(StoredHash::read_engine(&harness.engine).elements.is_empty());
+        });
+    }
+}
+
+#[test]
+fn a_damaged_hash_is_read_and_renamed_whole() {
+    for command in ["HVALS h", "RENAME h h2", "COPY h h2"] {
+        visit_hashes_without_deadlines(|harness, fields| {
+            let mut reply = harness.run_command(command);
+            if command.ends_with("h2") {
+                reply = harness.run_command("HVALS h2");
+            }
+            assert_eq!(reply.matches("$1\r\nv\r\n").count(), fields.len(), "{command}");
+        });
+    }
+}
+
+/// Writes have ignored the deadlines, so a repair cannot tell them from those of overwritten values.
+#[test]
+#[should_panic(expected = "fields have lost their deadlines")]
+fn known_issue_fields_do_not_expire_after_their_header_has_lost_all_deadlines() {
+    visit_hashes_without_deadlines(|harness, fields| {
+        let stored = StoredHash::read_engine(&harness.engine);
+        let has_expiring_field = stored.iter_index().any(|(_, name, _)| fields.iter().any(|field| field.as_bytes() == name));
+        harness.wall_time += 1_000;
+        run_sweep(harness);
+        let field_count = StoredHash::read_engine(&harness.engine).list_fields().len();
+        assert!(!has_expiring_field || field_count < fields.len(), "fields have lost their deadlines");
+    });
+}
+
+#[test]
+#[should_panic(expected = "HLEN omits fields")]
+fn known_issue_length_of_a_damaged_hash_is_too_low_until_its_repair() {
+    visit_hashes_without_deadlines(|harness, fields| {
+        assert_eq!(harness.run_command("HLEN h"), format!(":{}\r\n", fields.len()), "HLEN omits fields");
     });
 }
 

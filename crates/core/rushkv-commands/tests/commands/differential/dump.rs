@@ -9,6 +9,7 @@ use super::{Comparison, Valkey, decode_reply};
 use crate::generator::generate_command;
 use crate::partition::{Partition, format_reply, split_words};
 
+const UNPORTABLE_STREAM_ERROR: &str = "-ERR the stream cannot be dumped: a field or value has exactly 16378 bytes";
 const READS: [&str; 9] = [
     "HPEXPIRETIME copy FIELDS 6 a b c d e f",
     "XINFO STREAM copy FULL COUNT 0",
@@ -42,8 +43,12 @@ impl Comparison<'_> {
     fn exchange_payloads(&mut self, key: &[u8], ttl: &str, options: &str) -> Option<Vec<u8>> {
         let replies =
             [self.partition.run_command(&[b"DUMP", key], None), self.valkey.run_command(&[b"DUMP", key])];
-        let payloads = replies.map(|reply| decode_reply(&reply).as_bytes().map(<[u8]>::to_vec));
-        assert_eq!(payloads[0].is_some(), payloads[1].is_some());
+        let is_refused = replies[0].starts_with(UNPORTABLE_STREAM_ERROR.as_bytes());
+        let entries = self.valkey.run_command(&[b"XRANGE", key, b"-", b"+"]);
+        assert_eq!(is_refused, entries.windows(8).any(|window| window == b"$16378\r\n"));
+        let mut payloads = replies.map(|reply| decode_reply(&reply).as_bytes().map(<[u8]>::to_vec));
+        payloads[0].take_if(|_| is_refused);
+        assert_eq!(payloads[0].is_some() || is_refused, payloads[1].is_some());
         for payload in payloads.iter().flatten() {
             let mut arguments = vec![&b"RESTORE"[..], b"copy", ttl.as_bytes(), payload];
             arguments.extend(options.split_whitespace().map(str::as_bytes));
@@ -62,12 +67,11 @@ impl Comparison<'_> {
             [63, 64, 4095, 4096, 16_377, 16_378, 16_379, 70_000].map(|size| "ab".repeat(size)[..size].into());
         let many: Vec<_> = (0..3000).map(|index| format!("member-{index}")).collect();
         let mut payloads = Vec::new();
-        for members in [&integers[..20], &integers[..60], &integers, &mixed, &long[..7], &long[7..], &many] {
+        let portable = [&long[..5], &long[6..7]].concat();
+        for members in [&integers[..20], &integers[..60], &integers, &mixed, &long[..7], &portable, &long[7..], &many] {
             for name in ["SET", "RPUSH", "SADD", "HSET", "ZADD", "XADD"] {
                 self.assert_same_reply(&[b"DEL", b"key"]);
-                // Valkey 9.1 misreads the standard encoding of this size in a stream. A test of `rushkv-rdb` checks its bytes.
-                let members = members.iter().filter(|member| name != "XADD" || member.len() != 16_378);
-                for (index, member) in members.enumerate() {
+                for (index, member) in members.iter().enumerate() {
                     let operand = ["-inf", "1.5e-7", "3", "inf"][index % 4];
                     let id = format!("{}-*", 1 + index * index);
                     let operands = matches!(name, "HSET" | "ZADD" | "XADD").then_some(operand);
@@ -147,7 +151,8 @@ fn damaged_payloads_fail_without_effect_or_give_a_consistent_key() {
         let mut partition = Partition::default();
         if partition.run_command(&[b"RESTORE", b"copy", b"0", &seal_payload(&body)], None) == b"+OK\r\n" {
             accepted_count += 1;
-            assert!(partition.run_line("DUMP copy").starts_with('$'), "{}", body.escape_ascii());
+            let reply = partition.run_line("DUMP copy");
+            assert!(reply.starts_with('$') || reply.starts_with(UNPORTABLE_STREAM_ERROR), "{}", body.escape_ascii());
         } else {
             assert!(partition.mutations.is_empty(), "{}", body.escape_ascii());
         }
