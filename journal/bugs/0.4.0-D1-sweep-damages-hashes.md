@@ -29,9 +29,16 @@ backup succeeded, and all 788 hashes were consistent (measured, one run).
 **Wrong guess.** Comparing a purge with the header seemed enough. The random test found a purge that removed the last counted deadline while earlier
 ones remained, so that transition now counts the deadline elements.
 
-**Cost.** One more scan per hash with deadlines in the first pass. A purge looks up the deadlines of up to 256 fields, and the first or last deadline of a
-hash costs a short scan.
+**Incomplete first fix.** A reviewing tester (a model) found that a header without deadlines was never audited in a partition without expiring keys. `HDEL` took
+its count to 0, which hid the other fields, and a later set of that name failed the backup. `RENAME` and `COPY` dropped the uncounted fields too. Now:
 
-**Limits.** Deleted fields do not return. A header that lost all its deadlines is repaired only in a partition that has some expiring key, and
-between two checkpoints without a write to it, or else by the next command that sets a deadline. Until then, `HLEN` and `HGETALL` can omit fields.
-If deletions take such a count to 0, the omitted fields remain in the engine without a header, and reappear in a later hash of that name.
+- A command that empties, copies or lists a hash reads one element more than the header counts, and repairs the hash if there is one.
+- The audit runs in every partition that has keys, and counts only once the engine has the writes of the former primary.
+
+The tests are `a_deletion_from_a_damaged_hash_keeps_the_other_fields_and_leaves_no_element` and `a_damaged_hash_is_read_and_renamed_whole`.
+
+**Cost.** After each promotion, one pass of the sweep also in a partition without expiring keys, or two if it starts at a random key. The first pass scans each hash with
+deadlines. A purge looks up the deadlines of up to 256 fields. The first or last deadline of a hash, and the deletion of its last field, cost a short scan.
+
+**Limits.** Deleted fields do not return. If a header has lost all its deadlines, those fields no longer expire, and `HLEN` is too low until the repair. Both have
+`known_issue_*` tests. Elements whose header 0.4.0 itself has deleted are not found, and reappear in a later collection of that name.

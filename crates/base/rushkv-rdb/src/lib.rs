@@ -67,7 +67,9 @@ pub enum Error {
     #[error("the decoded value exceeds the limit of {0} bytes")]
     TooLarge(usize),
     /// A stream has a string of this length, which no payload can hold safely.
-    #[error("a field or value has exactly {0} bytes, and each encoding of that length aborts some versions of Redis and Valkey")]
+    #[error(
+        "a field or value has exactly {0} bytes, and each encoding of that length aborts some versions of Redis and Valkey"
+    )]
     UnportableString(usize),
 }
 

@@ -185,7 +185,8 @@ mod tests {
         for length in (16_370..16_390).chain(2_097_140..2_097_150) {
             let (mut writer, entry_size) = (ListpackWriter::default(), length + 5);
             writer.push_string(&string[..length]);
-            let expected_length = 2 + usize::from(entry_size >= 16_383) + usize::from(entry_size >= 2_097_151);
+            let expected_length =
+                2 + usize::from(entry_size >= 16_383) + usize::from(entry_size >= 2_097_151);
             let is_portable = writer.entries.len() - entry_size == expected_length;
             assert_eq!(check_portable_string(&string[..length]).is_ok(), is_portable, "{length}");
         }

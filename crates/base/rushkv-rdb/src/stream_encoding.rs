@@ -167,7 +167,10 @@ impl<'a> Reader<'a> {
 impl PayloadWriter {
     /// Starts and completes a stream.
     pub fn from_stream(StreamValue { counters, entries, groups }: &StreamValue<'_>) -> Result<Self> {
-        entries.iter().flat_map(|(_, strings)| strings).try_for_each(|string| check_portable_string(string))?;
+        entries
+            .iter()
+            .flat_map(|(_, strings)| strings)
+            .try_for_each(|string| check_portable_string(string))?;
         let mut writer = Self::start_collection(STREAM_3, entries.len().div_ceil(NODE_ENTRY_COUNT) as u64);
         writer.version = STREAM_3_VERSION;
         for node in entries.chunks(NODE_ENTRY_COUNT) {

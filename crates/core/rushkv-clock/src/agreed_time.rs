@@ -34,6 +34,11 @@ impl AgreedTime {
         range.compute_lead(self.range).abs() <= TOLERANCE_MS + compute_max_drift(now - self.agreed_at)
     }
 
+    /// Returns whether no clock showed this time in the latest vote.
+    pub fn has_no_supporter(&self) -> bool {
+        self.absence.is_some()
+    }
+
     /// Returns whether the `lower` middle clock has jumped back from this time, or stood still, while the `upper` one kept it.
     /// Time does not go back, so `lower` is wrong. After a gradual divergence, this time may have followed the wrong clock.
     pub fn refutes_lower_clock(&self, lower: OffsetRange, upper: OffsetRange, now: Instant) -> bool {

@@ -102,9 +102,22 @@ impl WallClock {
         add_offset(now, range.unwrap_or(self.bounds).earliest)
     }
 
-    /// Returns the time that `TIME` reports. In a doubt it is the latest one, so that no deadline that a client derives from it is early.
+    /// Returns the time for a `TIME` that cannot wait. It follows a jump ahead only if all clocks have made it, as they do when the
+    /// monotonic clocks stop.
     pub fn get_timestamp(&self, now: Instant) -> WallTime {
-        if self.doubt == Doubt::None { self.get_estimated_time(now) } else { self.get_latest_time(now) }
+        if self.have_all_clocks_jumped() { self.get_latest_time(now) } else { self.get_estimated_time(now) }
+    }
+
+    /// Returns whether the clocks contradict each other, so that only a correction may end the doubt. Any other doubt ends with
+    /// further answers, or when a jump of all clocks is accepted.
+    #[inline]
+    pub fn is_doubt_indefinite(&self) -> bool {
+        self.doubt >= Doubt::Confirmed && !self.have_all_clocks_jumped()
+    }
+
+    #[inline]
+    fn have_all_clocks_jumped(&self) -> bool {
+        self.agreed.is_some_and(|agreed| agreed.has_no_supporter())
     }
 
     /// Returns whether the interval is wider than the skew of correct clocks.

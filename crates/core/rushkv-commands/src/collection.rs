@@ -166,9 +166,10 @@ impl<'a> Collection<'a> {
     /// Visits all members in hash order. Fails if their number is not that in the header.
     #[inline]
     pub(crate) fn visit_members(&self, mut visit: impl FnMut(Member<'a>) -> Result) -> Result {
-        let visited_count = self.scan_counted_elements(SCORES_START, self.member_count, |element, value| {
-            visit(decode_member_element(element, value).ok_or(CORRUPT_DATA)?)
-        })?;
+        let visited_count =
+            self.scan_counted_elements(SCORES_START, self.member_count, |element, value| {
+                visit(decode_member_element(element, value).ok_or(CORRUPT_DATA)?)
+            })?;
         if visited_count == self.member_count { Ok(()) } else { Err(CORRUPT_DATA.into()) }
     }
 

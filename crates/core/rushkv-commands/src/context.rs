@@ -29,6 +29,8 @@ pub struct Environment {
     pub latest_wall_time: WallTime,
     /// Further clocks may be about to narrow the interval between those two times, so even a long TTL waits for them.
     pub is_doubt_new: bool,
+    /// Only the correction of a clock may narrow that interval, so a timestamp does not wait.
+    pub is_doubt_indefinite: bool,
     /// The local clocks may have stopped before the request arrived, so any later deadline may have passed.
     pub is_time_unconfirmed: bool,
     /// The partition time of the view.

@@ -18,11 +18,15 @@ impl Environment {
         self.now.max(self.latest_wall_time)
     }
 
-    /// Returns the time that a client gets or that is stored, and from which a duration may be counted later. In a doubt, it is the
-    /// latest one, so that no such duration ends early.
+    /// Returns the time that a client gets or that is stored. It may start or end a duration, so neither end of a doubt is safe,
+    /// and the request waits unless the doubt is indefinite.
     #[inline]
-    pub(crate) fn get_timestamp(&self) -> WallTime {
-        if self.get_doubt_ms() > 0 { self.latest_wall_time } else { self.now }
+    pub(crate) fn get_timestamp(&self) -> Result<WallTime> {
+        if self.get_doubt_ms() == 0 || self.is_doubt_indefinite {
+            Ok(self.now)
+        } else {
+            Err(Failure::DoubtfulTime)
+        }
     }
 
     /// Returns the doubt in milliseconds, or 0 if the clocks agree.

@@ -329,7 +329,9 @@ fn capture_reply(
     match inner_context.run_handler(command) {
         Err(Failure::Error(error)) if error.is_refusal && inner_context.is_nested => return Err(error.into()),
         // A client answers these errors by repeating the request, after `NOSCRIPT` with the script loaded.
-        Err(Failure::Error(error)) if error.as_bytes() != NO_SCRIPT_ERROR.as_bytes() && !error.is_purge_incomplete() => {
+        Err(Failure::Error(error))
+            if error.as_bytes() != NO_SCRIPT_ERROR.as_bytes() && !error.is_purge_incomplete() =>
+        {
             inner_context.mutations.truncate(mutation_offset);
             inner_context.reply.buffer.clear();
             inner_context.reply.write_error(error);

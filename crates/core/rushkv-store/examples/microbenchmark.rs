@@ -85,6 +85,7 @@ impl Benchmark {
             wall_time: WALL_TIME,
             latest_wall_time: 0,
             is_doubt_new: false,
+            is_doubt_indefinite: false,
             is_time_unconfirmed: false,
             ticket: None,
             sees_pending: false,

@@ -118,6 +118,8 @@ pub struct Call {
     pub latest_wall_time: WallTime,
     /// See [`rushkv_commands::Environment::is_doubt_new`].
     pub is_doubt_new: bool,
+    /// See [`rushkv_commands::Environment::is_doubt_indefinite`].
+    pub is_doubt_indefinite: bool,
     /// See [`rushkv_commands::Environment::is_time_unconfirmed`].
     pub is_time_unconfirmed: bool,
     /// The ticket of the previous [`Outcome::Waiting`] of this request. It keeps the loaded data pinned.

@@ -226,11 +226,17 @@ pub(crate) struct SweepProgress {
 impl SweepProgress {
     /// Returns whether `keyspace` may have keys to clean up. A damaged hash may not count as an expiring key in `state`.
     pub fn needs_pass(&self, keyspace: Keyspace, state: &PartitionState) -> bool {
-        state.get_expiring_count(keyspace) > 0 || (keyspace == Keyspace::User && !self.is_audited && self.can_audit)
+        state.get_expiring_count(keyspace) > 0
+            || (keyspace == Keyspace::User && !self.is_audited && self.can_audit)
     }
 
     /// Call this before each step, with the committed `state`.
-    pub fn update_audit(&mut self, state: &PartitionState, committed_version: Version, persisted_version: Version) {
+    pub fn update_audit(
+        &mut self,
+        state: &PartitionState,
+        committed_version: Version,
+        persisted_version: Version,
+    ) {
         self.can_audit = persisted_version >= *self.inherited_version.get_or_insert(committed_version);
         self.is_audited |= state.key_count == 0;
     }
@@ -246,7 +252,8 @@ impl SweepProgress {
 
     pub fn record_page(&mut self, page: &SweepPage) {
         self.cursors[page.keyspace as usize] = page.next_cursor;
-        self.is_audit_incomplete |= !self.can_audit || page.expired_keys.iter().any(|(key, _)| key.is_damaged());
+        self.is_audit_incomplete |=
+            !self.can_audit || page.expired_keys.iter().any(|(key, _)| key.is_damaged());
         if page.keyspace == Keyspace::User && page.next_cursor == 0 {
             self.is_audited = !std::mem::take(&mut self.is_audit_incomplete);
         }

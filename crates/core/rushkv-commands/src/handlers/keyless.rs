@@ -25,7 +25,7 @@ pub(crate) fn execute_echo(context: &mut Context<'_>, arguments: &[&[u8]]) -> Re
 }
 
 pub(crate) fn execute_time(context: &mut Context<'_>, _: &[&[u8]]) -> Result {
-    let now = context.environment.get_timestamp();
+    let now = context.environment.get_timestamp()?;
     context.reply.write_array_header(2);
     context.reply.write_bulk(itoa::Buffer::new().format(now / 1000));
     context.reply.write_bulk(itoa::Buffer::new().format(now % 1000 * 1000));

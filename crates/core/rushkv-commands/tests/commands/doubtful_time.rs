@@ -83,19 +83,26 @@ fn transaction_waits_for_a_watched_key_whose_deadline_is_doubtful() {
 }
 
 #[test]
-fn durations_that_count_from_a_timestamp_in_the_doubt_do_not_end_early() {
+fn timestamp_waits_unless_the_doubt_is_indefinite() {
     let mut partition = create_partition();
-    assert_eq!(partition.run_line("TIME"), "*2 $1 5 $1 0");
-    for line in
-        ["XADD s 1 f v", "XADD s 2 f v", "XGROUP CREATE s g 0", "XREADGROUP GROUP g first STREAMS s >"]
-    {
-        partition.run_line(line);
+    partition.check_script(&[("XADD s 1 f v", "$3 1-0"), ("XGROUP CREATE s g 0", "+OK")]);
+    for line in [
+        "TIME",
+        "EVAL return(redis.call('TIME')) 1 s",
+        "XREADGROUP GROUP g first STREAMS s >",
+        "XCLAIM s g first 0 1 FORCE",
+        "XAUTOCLAIM s g first 0 0",
+    ] {
+        assert_eq!(partition.run_line(line), "", "{line}");
+        assert!(partition.mutations.is_empty(), "{line}");
     }
-    partition.run_line("XCLAIM s g second 0 2 JUSTID");
-    partition.now = 5_100;
+    partition.is_doubt_indefinite = true;
+    assert_eq!(partition.run_line("TIME"), "*2 $1 1 $1 0");
+    partition.run_line("XREADGROUP GROUP g first STREAMS s >");
+    partition.now = 1_100;
     partition.check_script(&[
-        ("XCLAIM s g third 101 1 2 JUSTID", "*0"),
-        ("XCLAIM s g third 100 1 2 JUSTID", "*2 $3 1-0 $3 2-0"),
+        ("XCLAIM s g second 101 1 JUSTID", "*0"),
+        ("XCLAIM s g second 100 1 JUSTID", "*1 $3 1-0"),
     ]);
 }
 

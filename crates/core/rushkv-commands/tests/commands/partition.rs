@@ -32,6 +32,7 @@ pub struct Partition {
     pub now: WallTime,
     pub latest_wall_time: WallTime,
     pub is_doubt_new: bool,
+    pub is_doubt_indefinite: bool,
     pub is_time_unconfirmed: bool,
     pub receives_events: bool,
     pub partition_time: WallTime,
@@ -119,6 +120,7 @@ impl Partition {
         let environment = Environment {
             latest_wall_time: self.latest_wall_time,
             is_doubt_new: self.is_doubt_new,
+            is_doubt_indefinite: self.is_doubt_indefinite,
             is_time_unconfirmed: self.is_time_unconfirmed,
             now: self.now,
             partition_time: self.partition_time,

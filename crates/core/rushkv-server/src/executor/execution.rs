@@ -562,6 +562,7 @@ impl Server {
             wall_time: clock.get_earliest_time(self.now),
             latest_wall_time: clock.get_latest_time(self.now),
             is_doubt_new: clock.get_doubt() == Doubt::New,
+            is_doubt_indefinite: clock.is_doubt_indefinite(),
             is_time_unconfirmed: false,
             ticket: None,
             sees_pending: false,

@@ -89,12 +89,13 @@ pub struct Store {
 impl Call {
     #[inline]
     fn create_environment(self, now: WallTime, partition: &Partition, seed: u64) -> Environment {
-        let Self { latest_wall_time, is_doubt_new, is_time_unconfirmed, .. } = self;
+        let Self { latest_wall_time, is_doubt_new, is_doubt_indefinite, is_time_unconfirmed, .. } = self;
         let next_version = self.next_version.unwrap_or(Version::NONE);
         Environment {
             now,
             latest_wall_time,
             is_doubt_new,
+            is_doubt_indefinite,
             is_time_unconfirmed,
             partition_time: partition.cache.state.time,
             next_version,

@@ -307,7 +307,8 @@ fn a_damaged_hash_is_read_and_renamed_whole() {
 fn known_issue_fields_do_not_expire_after_their_header_has_lost_all_deadlines() {
     visit_hashes_without_deadlines(|harness, fields| {
         let stored = StoredHash::read_engine(&harness.engine);
-        let has_expiring_field = stored.iter_index().any(|(_, name, _)| fields.iter().any(|field| field.as_bytes() == name));
+        let has_expiring_field =
+            stored.iter_index().any(|(_, name, _)| fields.iter().any(|field| field.as_bytes() == name));
         harness.wall_time += 1_000;
         run_sweep(harness);
         let field_count = StoredHash::read_engine(&harness.engine).list_fields().len();

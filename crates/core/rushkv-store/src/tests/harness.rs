@@ -86,6 +86,7 @@ impl Harness {
             wall_time: self.wall_time,
             latest_wall_time: 0,
             is_doubt_new: false,
+            is_doubt_indefinite: false,
             is_time_unconfirmed: false,
             ticket,
             sees_pending: false,

@@ -1046,15 +1046,56 @@ fn time_of_an_idle_server_follows_a_stop_of_the_monotonic_clocks() {
 }
 
 #[test]
+fn timestamp_ignores_a_backup_whose_clock_is_ahead() {
+    for down_count in [0, 1] {
+        run_script(|script| {
+            let members = script.get_members();
+            script.inject_fault(&members[3 - down_count..], CRASH, 60_000);
+            script.run_load(3_000);
+            let session = script.open_session(script.get_primary());
+            script.inject_fault(&members[1..2], FaultKind::ShiftWallClockMs(HOUR_MS), 2_000);
+            for _ in 0..100 {
+                let reply =
+                    script.execute_in_session(session, "EVAL return(redis.call([[TIME]])[1]) 1 {s}:k");
+                let world = &script.simulation.world;
+                let expected_seconds = world.clocks[members[0]].read_wall(world.now) / 1_000;
+                assert!(
+                    reply.parse().is_ok_and(|seconds| expected_seconds.abs_diff(seconds) <= 1),
+                    "TIME is {reply}; expected {expected_seconds}"
+                );
+                script.run_for(10);
+            }
+        });
+    }
+}
+
+/// Suspends all nodes for 5 s. The wall clock of the only backup is then 5 s behind for another 500 ms.
+fn stop_wall_clock_of_only_backup(script: &mut Script) {
+    let members = script.get_members();
+    script.inject_fault(&members[2..], CRASH, 60_000);
+    script.run_load(2_000);
+    script.inject_fault(&[&MANAGERS, &members[..2]].concat(), FaultKind::Suspend, 5_000);
+    script.run_for(4_999);
+    script.inject_fault(&members[1..2], FaultKind::ShiftWallClockMs(-5_000), 1_500);
+    script.run_for(1_000);
+}
+
+#[test]
+fn long_ttl_lasts_if_the_wall_clock_of_the_only_backup_stops_in_a_suspension() {
+    run_script(|script| {
+        stop_wall_clock_of_only_backup(script);
+        let session = script.open_session(script.get_primary());
+        assert_eq!(script.execute_in_session(session, "SET {s}:lock owner EX 60"), "OK");
+        script.run_for(20_000);
+        let ttl_ms: u64 = script.execute_in_session(session, "PTTL {s}:lock").parse().unwrap();
+        assert!((39_500..=40_100).contains(&ttl_ms), "PTTL is {ttl_ms}; expected 40,000");
+    });
+}
+
+#[test]
 fn ttl_is_refused_or_lasts_if_the_wall_clock_of_the_only_backup_stops_in_a_suspension() {
     run_script(|script| {
-        let members = script.get_members();
-        script.inject_fault(&members[2..], CRASH, 60_000);
-        script.run_load(2_000);
-        script.inject_fault(&[&MANAGERS, &members[..2]].concat(), FaultKind::Suspend, 5_000);
-        script.run_for(4_999);
-        script.inject_fault(&members[1..2], FaultKind::ShiftWallClockMs(-5_000), 1_500);
-        script.run_for(1_000);
+        stop_wall_clock_of_only_backup(script);
         let session = script.open_session(script.get_primary());
         let reply = script.execute_in_session(session, "SET {s}:lock owner EX 6");
         script.run_for(if reply == "OK" { 5_000 } else { 10_000 });

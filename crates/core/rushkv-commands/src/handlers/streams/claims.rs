@@ -19,9 +19,7 @@ const ATTEMPTS_PER_CLAIM: u64 = 10;
 #[derive(Default)]
 struct Claim<'a> {
     consumer: &'a [u8],
-    /// Idle times end at `now`, and start at `timestamp`.
     now: WallTime,
-    timestamp: WallTime,
     min_idle_ms: u64,
     delivered_at: WallTime,
     delivery_count: Option<u64>,
@@ -39,15 +37,8 @@ fn parse_operand(argument: &[u8], subject: &str, command_name: &str) -> Result<i
 impl<'a> Claim<'a> {
     fn new(arguments: &[&'a [u8]], command_name: &str, environment: &Environment) -> Result<Self> {
         let min_idle_ms = parse_operand(arguments[4], "min-idle-time", command_name)?.max(0) as u64;
-        let (now, timestamp) = (environment.now, environment.get_timestamp());
-        Ok(Self {
-            consumer: arguments[3],
-            now,
-            timestamp,
-            min_idle_ms,
-            delivered_at: timestamp,
-            ..Self::default()
-        })
+        let now = environment.get_timestamp()?;
+        Ok(Self { consumer: arguments[3], now, min_idle_ms, delivered_at: now, ..Self::default() })
     }
 
     fn claim_entry(&mut self, stream: &Stream<'a>, group: &mut Group<'a>, id: StreamId) -> Result {
@@ -70,7 +61,7 @@ impl<'a> Claim<'a> {
             delivered_at: self.delivered_at,
             delivery_count: self.delivery_count.unwrap_or(next_count),
         };
-        group.record_attempt(stream, self.consumer, self.timestamp, true)?;
+        group.record_attempt(stream, self.consumer, self.now, true)?;
         self.claimed_entries.push((id, value));
         group
             .set_pending_entry(stream, id, Some(PendingEntry { consumer: self.consumer, delivery }))
@@ -99,8 +90,7 @@ pub(crate) fn execute_xclaim(context: &mut Context<'_>, arguments: &[&[u8]]) -> 
             (b"force", _) => claim.is_forced = true,
             (b"justid", _) => claim.has_only_ids = true,
             (b"idle", Some(time)) => {
-                delivered_at =
-                    (claim.timestamp as i64).checked_sub(parse_operand(time, "IDLE option", "XCLAIM")?)
+                delivered_at = (claim.now as i64).checked_sub(parse_operand(time, "IDLE option", "XCLAIM")?)
             }
             (b"time", Some(time)) => delivered_at = Some(parse_operand(time, "TIME option", "XCLAIM")?),
             (b"retrycount", Some(count)) => {
@@ -110,11 +100,10 @@ pub(crate) fn execute_xclaim(context: &mut Context<'_>, arguments: &[&[u8]]) -> 
             _ => return fail_with(format!("ERR Unrecognized XCLAIM option '{}'", quote_argument(option))),
         }
     }
-    claim.delivered_at = delivered_at
-        .and_then(|time| u64::try_from(time).ok())
-        .map_or(claim.timestamp, |time| time.min(claim.timestamp));
+    claim.delivered_at =
+        delivered_at.and_then(|time| u64::try_from(time).ok()).map_or(claim.now, |time| time.min(claim.now));
     group.state.position.last_id = group.state.position.last_id.max(last_id);
-    group.record_attempt(&stream, claim.consumer, claim.timestamp, false)?;
+    group.record_attempt(&stream, claim.consumer, claim.now, false)?;
     collect_lookups(ids.into_iter().map(|id| claim.claim_entry(&stream, &mut group, id)))?;
     claim.write_claimed_entries(context)?;
     save_group(context, stream, group)
@@ -134,7 +123,7 @@ pub(crate) fn execute_xautoclaim(context: &mut Context<'_>, arguments: &[&[u8]])
         }
     }
     let (stream, mut group) = require_group(context, arguments[1], arguments[2], "")?;
-    group.record_attempt(&stream, claim.consumer, claim.timestamp, false)?;
+    group.record_attempt(&stream, claim.consumer, claim.now, false)?;
     let attempt_count = count * ATTEMPTS_PER_CLAIM;
     let pending_entries =
         group.read_pending_entries(&stream, start..=StreamId::MAX, false, attempt_count + 1)?;

@@ -89,7 +89,7 @@ pub(crate) fn execute_xgroup(context: &mut Context<'_>, arguments: &[&[u8]]) -> 
         }
         ("createconsumer", Some(mut group)) => {
             context.reply.write_integer(group.load_consumer(&stream, arguments[4])?.is_none().into());
-            group.require_consumer(&stream, arguments[4], context.environment.get_timestamp())?;
+            group.require_consumer(&stream, arguments[4], context.environment.get_timestamp()?)?;
             group
         }
         (_, Some(mut group)) => {
@@ -135,7 +135,7 @@ pub(crate) fn execute_xrestore(context: &mut Context<'_>, arguments: &[&[u8]]) -
         (b"pending", &[consumer, id, time, count]) => {
             let delivery =
                 Delivery { delivered_at: parse_number(time)?, delivery_count: parse_number(count)? };
-            group.require_consumer(&stream, consumer, context.environment.get_timestamp())?;
+            group.require_consumer(&stream, consumer, context.environment.get_timestamp()?)?;
             group.set_pending_entry(&stream, parse_id(id)?, Some(PendingEntry { consumer, delivery }))?;
         }
         _ => return fail_with(SYNTAX_ERROR),

@@ -218,7 +218,7 @@ pub(crate) fn execute_xreadgroup(context: &mut Context<'_>, arguments: &[&[u8]])
     let ReadArguments { member, keys, ids, count, is_acknowledged, .. } =
         ReadArguments::parse_arguments(arguments)?;
     let ([group, consumer], now) =
-        (member.expect("XREADGROUP has a group"), context.environment.get_timestamp());
+        (member.expect("XREADGROUP has a group"), context.environment.get_timestamp()?);
     let reads = keys
         .iter()
         .zip(ids)
@@ -283,7 +283,7 @@ fn deliver_history<'a>(
         if let Some(value) = value {
             write_entry(context, (id, value))?;
             let delivery_count = (entry.delivery.delivery_count + 1).min(i64::MAX as u64);
-            let delivery = Delivery { delivered_at: context.environment.get_timestamp(), delivery_count };
+            let delivery = Delivery { delivered_at: context.environment.get_timestamp()?, delivery_count };
             group.set_pending_entry(stream, id, Some(PendingEntry { delivery, ..entry }))?;
         } else {
             context.reply.write_array_header(2);

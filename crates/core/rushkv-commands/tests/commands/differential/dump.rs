@@ -9,7 +9,8 @@ use super::{Comparison, Valkey, decode_reply};
 use crate::generator::generate_command;
 use crate::partition::{Partition, format_reply, split_words};
 
-const UNPORTABLE_STREAM_ERROR: &str = "-ERR the stream cannot be dumped: a field or value has exactly 16378 bytes";
+const UNPORTABLE_STREAM_ERROR: &str =
+    "-ERR the stream cannot be dumped: a field or value has exactly 16378 bytes";
 const READS: [&str; 9] = [
     "HPEXPIRETIME copy FIELDS 6 a b c d e f",
     "XINFO STREAM copy FULL COUNT 0",
@@ -68,7 +69,9 @@ impl Comparison<'_> {
         let many: Vec<_> = (0..3000).map(|index| format!("member-{index}")).collect();
         let mut payloads = Vec::new();
         let portable = [&long[..5], &long[6..7]].concat();
-        for members in [&integers[..20], &integers[..60], &integers, &mixed, &long[..7], &portable, &long[7..], &many] {
+        for members in
+            [&integers[..20], &integers[..60], &integers, &mixed, &long[..7], &portable, &long[7..], &many]
+        {
             for name in ["SET", "RPUSH", "SADD", "HSET", "ZADD", "XADD"] {
                 self.assert_same_reply(&[b"DEL", b"key"]);
                 for (index, member) in members.iter().enumerate() {
@@ -152,7 +155,11 @@ fn damaged_payloads_fail_without_effect_or_give_a_consistent_key() {
         if partition.run_command(&[b"RESTORE", b"copy", b"0", &seal_payload(&body)], None) == b"+OK\r\n" {
             accepted_count += 1;
             let reply = partition.run_line("DUMP copy");
-            assert!(reply.starts_with('$') || reply.starts_with(UNPORTABLE_STREAM_ERROR), "{}", body.escape_ascii());
+            assert!(
+                reply.starts_with('$') || reply.starts_with(UNPORTABLE_STREAM_ERROR),
+                "{}",
+                body.escape_ascii()
+            );
         } else {
             assert!(partition.mutations.is_empty(), "{}", body.escape_ascii());
         }
