@@ -78,7 +78,7 @@ impl Simulation {
 
     /// Lets each damaged store be emptied although it has superseded replicas or a recovery point, as its log and the status
     /// advise.
-    fn discard_quarantined_replicas(&mut self) -> Result<(), Violation> {
+    pub(crate) fn discard_quarantined_replicas(&mut self) -> Result<(), Violation> {
         for machine in self.cluster.get_servers() {
             let disk = self.world.machines[machine].device.get_storage().disk;
             let discard_data = || match self.is_kept_by_managers(machine) {

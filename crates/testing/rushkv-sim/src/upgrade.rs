@@ -130,6 +130,8 @@ impl Simulation {
                 let message = format!("the finalization did not finish; the last result is {result:?}");
                 return Err(Violation::new(ViolationKind::Convergence, None, message));
             }
+            // The cluster can be healthy without such a server, but the finalization needs every one.
+            self.discard_quarantined_replicas()?;
             self.run_until(self.world.now + FINALIZATION_RETRY_INTERVAL)?;
         }
     }
