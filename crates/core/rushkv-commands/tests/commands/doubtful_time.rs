@@ -186,3 +186,15 @@ fn unexpired_field_is_usable_while_a_purge_is_incomplete() {
     assert!(partition.run_line(&format!("HGET {key} 9999")).starts_with("-ERR"));
     assert_eq!(partition.run_line(&format!("HGETALL {key}")), "*2 $5 plain $1 2");
 }
+
+#[test]
+#[should_panic(expected = "the entry is claimed early")]
+fn known_issue_delivery_is_dated_early_while_half_of_the_clocks_are_behind() {
+    let mut partition = create_partition();
+    partition.is_doubt_indefinite = true;
+    for line in ["XADD s 1 f v", "XGROUP CREATE s g 0", "XREADGROUP GROUP g first STREAMS s >"] {
+        partition.run_line(line);
+    }
+    partition.now = partition.latest_wall_time;
+    assert_eq!(partition.run_line("XCLAIM s g second 3000 1 JUSTID"), "*0", "the entry is claimed early");
+}
