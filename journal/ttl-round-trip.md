@@ -45,7 +45,8 @@ backups share a queue. That queue only schedules the next attempt, which checks 
 | Key with a deadline: 50 clients, three runs | 49,000 to 69,000/s | 40,000 to 53,000/s |
 | Key without one | 61,000 to 69,000/s | 49,000 to 56,000/s |
 
-Other builds ran on that machine, so compare the rows of one column. A write without a deadline gains one comparison. `peak.json` has no write that meets a deadline.
+Other builds ran on that machine, and the two executables differ in other changes too, so compare the rows of one column. A write without a deadline gains one comparison.
+In nine runs each of one commit with and without it, the medians were 49,900 and 46,700/s, within a range of 39,000 to 61,000. `peak.json` has no write that meets a deadline.
 
 | Design without the round trip (reasoned) | Where it fails |
 |---|---|
