@@ -17,6 +17,8 @@ Each file records one design decision: the problem, the options with their figur
 - [Restarts under load](restarts-under-load.md)
 - [Review of withdrawn proposals](withdrawal-review.md)
 - [Which losses are impossible to prevent](fault-model-review.md)
+- [One fence for uncertain and abandoned writes](write-fence.md)
+- [What the fixes of 0.5.0 cost](cost-of-the-0.5.0-fixes.md)
 - [The feature version](feature-version.md)
 - [The wall time is a range](wall-clock.md)
 - [A doubtful expiry gives a delay or an error](doubtful-expiry.md)
@@ -130,6 +132,7 @@ Each file records one design decision: the problem, the options with their figur
 - [Names and credentials that fail late](name-resolution.md)
 - [Change feed](change-feed.md)
 - [Continuous backup and restore to a point in time](continuous-backup.md)
+- [Restores that can be interrupted, repeated and run side by side](restore-runs.md)
 - [Standby cluster](standby.md)
 - [A promotion cannot stop an isolated cluster](isolated-former-cluster.md)
 

@@ -298,7 +298,7 @@ class ClusterTest(unittest.TestCase):
         new_directory = cluster.directory / "new/node"
         for name in ["node.pem", "node.key"]:
             (node_directory / name).write_text((new_directory / name).read_text())
-        reload_credentials("kept the previous credentials: node.pem is not valid under ca.pem")
+        reload_credentials("invalid credentials: node.pem is not valid under ca.pem")
         self.assertEqual(fetch_metrics(*nodes)["credentials_reload_failed"], len(nodes))
         self.assertRaises(redis.AuthenticationError, connect_user, "default", old_authority)
         self.assertEqual(fetch_user_name(connect_user("inbox", old_authority)), "inbox")

@@ -34,7 +34,9 @@ pub fn start_reloader(
             HAS_RELOAD_FAILED.store(result.is_err(), Relaxed);
             match result {
                 Ok(()) => log_result(Ok("reloaded the credentials")),
-                Err(error) => log_result(Err(&format!("kept the previous credentials: {error:#}"))),
+                Err(error) => {
+                    log_result(Err(&format!("kept the previous version of invalid credentials: {error:#}")))
+                }
             }
         }
     };

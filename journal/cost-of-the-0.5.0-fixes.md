@@ -1,0 +1,18 @@
+# What the fixes of 0.5.0 cost
+
+Several fixes add work to every write: the fence's table of written keys and its extra polls, the deadline of a native write, and the confirmation of the time for a write that meets a deadline.
+None was timed by itself, so this compares all of them together.
+
+Measured on an idle 32-core virtual machine, in three alternating runs of `cargo build --release` of b4d11203 and 038326bb:
+`benchmarks/throughput.py --load-cpus 10-25 --warmup 2 --rates 600000:10 850000:10 1700000:8`. All replies were validated.
+
+| | 0.4.0 | With the fixes |
+|---|---|---|
+| Read p99 at 600,000 ops/s, ms | 2.75, 1.80, 2.02 | 2.10, 2.50, 2.38 |
+| Write p99 | 4.53, 3.19, 3.94 | 3.68, 4.17, 4.78 |
+| Read p99 at 850,000 ops/s | 5.82, 3.80, 3.75 | 3.42, 4.58, 3.88 |
+| Write p99 | 9.34, 6.19, 6.02 | 5.38, 7.49, 6.32 |
+| Thousands served of 1,700,000 ops/s | 1,527, 1,466, 1,353 | 1,353, 1,328, 1,327 |
+
+The latencies do not differ by more than the runs of one build. The median goodput is 9% lower, and no run exceeded the worst one of 0.4.0. Under that overload, the median read took 20 to 33 ms
+before, and 27, 28 and 460 ms after. The cause of the last figure is unknown. The first preload of 0.4.0 had 949 failovers, and no other run had any.
