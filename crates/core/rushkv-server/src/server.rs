@@ -534,10 +534,8 @@ impl Server {
     /// Writes the replies of this turn, and passes the memory that this frees to whatever waits for it.
     fn flush_clients(&mut self, host: &mut dyn Host) {
         self.clients.flush_connections(host, self.now, |id| self.waiting.wake_output_waiters(id, self.now));
-        self.clients.admit_large_requests(host, self.now, self.waiting.has_queue(Wait::Memory));
-        if self.clients.memory.find_reply_limit(0).is_none() {
-            self.waiting.wake_queue(Wait::Memory);
-        }
+        self.clients.admit_large_requests(host, self.now, self.waiting.has_memory_waiters());
+        self.waiting.wake_memory_waiters(self.clients.memory.find_reply_limit(0));
     }
 
     fn get_client_deadline(&self) -> Instant {

@@ -255,7 +255,7 @@ impl WaitingRequests {
         let slot = request.header.slot;
         request.header.has_precedence = !matches!(
             wait,
-            Wait::Keys | Wait::Confirmation(_) | Wait::Output(_) | Wait::Memory | Wait::Clocks
+            Wait::Keys | Wait::Confirmation(_) | Wait::Output(_) | Wait::Memory(_) | Wait::Clocks
         );
         if !request.header.has_precedence && wait != Wait::Keys {
             self.pass_precedence(&request, now);

@@ -37,6 +37,9 @@ const FRAGMENT_BYTES_PER_TURN: usize = 128 << 10;
 /// The usual size of the deletions of one step of the expiry sweep.
 const SWEEP_WRITE_BYTES: usize = 4 << 10;
 
+/// The reason for which a write that needs a job waits until [`LARGE_TRANSFER_BYTES`] of replies have room.
+const JOB_MEMORY_WAIT: Wait = Wait::Memory(LARGE_TRANSFER_BYTES.ilog2());
+
 /// A request whose partition has not been determined. The fields are those of [`Request`].
 pub(crate) struct Submission<'a> {
     pub origin: Origin,
@@ -395,14 +398,15 @@ impl Server {
         let partition = header.partition;
         let blocking_mode = self.get_blocking_mode(header, body);
         let request = rushkv_commands::Request::new(body, header.envelope, header.protocol);
-        // A write cannot be repeated like a read, so its reply needs memory before it takes effect. That of a job is not known in advance.
+        // A write cannot be repeated like a read, so its reply needs memory before it takes effect. That of a job is not
+        // known in advance, so a job starts while the smallest large reply has room.
         let reply_limit = self.clients.memory.find_reply_limit(self.turn.reply_bytes);
-        let is_job_deferred = reply_limit.is_some() && request.is_write();
+        let has_job_memory = reply_limit.is_none_or(|bytes| bytes >= LARGE_TRANSFER_BYTES);
         let mut call = Call {
             write_reply_limit_bytes: reply_limit,
             // The write that wakes a blocked request is still pending.
             sees_pending: sees_pending || blocking_mode != BlockingMode::Disabled,
-            allows_long_request: header.has_passed_long_queue && !is_job_deferred,
+            allows_long_request: header.has_passed_long_queue && (has_job_memory || !request.is_write()),
             ..self.create_request_call(header, request.is_write())
         };
         let mut needs_version = request.is_write();
@@ -438,7 +442,7 @@ impl Server {
                 Outcome::Read => break None,
                 Outcome::WaitForCommit(version) => break Some(version),
                 Outcome::Waiting(ticket) => return Some(Wait::Load(ticket)),
-                Outcome::LongRequestRefused if header.has_passed_long_queue => return Some(Wait::Memory),
+                Outcome::LongRequestRefused if header.has_passed_long_queue => return Some(JOB_MEMORY_WAIT),
                 Outcome::LongRequestRefused => return Some(Wait::LongQueue(partition)),
                 Outcome::DoubtfulTime if call.is_time_unconfirmed => return self.confirm_time(host, header),
                 Outcome::DoubtfulTime => return self.hold_doubtful_request(host, header),
@@ -452,9 +456,9 @@ impl Server {
                     self.defer_publications(partition);
                     return None;
                 }
-                Outcome::WriteRefused if needs_version && reply_limit.is_some() => {
+                Outcome::WriteRefused if needs_version && let Some(limit_bytes) = reply_limit => {
                     host.count_event("server_large_reply_deferred");
-                    return Some(Wait::Memory);
+                    return Some(Wait::from_reply_bytes(limit_bytes));
                 }
                 // The read met a key that has expired, and must log its deletion.
                 Outcome::WriteRefused => {
@@ -515,7 +519,7 @@ impl Server {
         self.turn.reply_bytes += reply.len();
         if reply_limit.is_some_and(|limit_bytes| reply.len() >= limit_bytes) {
             host.count_event("server_large_reply_deferred");
-            return Some(Wait::Memory);
+            return Some(Wait::from_reply_bytes(reply.len()));
         }
         let reported_version = self.store.get_reply_version();
         match commit_dependency {

@@ -146,8 +146,12 @@ impl Server {
         };
         let bytes = &mut batch.buffers.bytes;
         let start_offset = bytes.len();
-        let limit_bytes =
-            self.clients.memory.find_reply_limit(self.turn.reply_bytes).unwrap_or(LARGE_TRANSFER_BYTES);
+        let limit_bytes = self
+            .clients
+            .memory
+            .find_reply_limit(self.turn.reply_bytes)
+            .unwrap_or(usize::MAX)
+            .min(LARGE_TRANSFER_BYTES);
         match self.store.execute_with_loads(host, call, &request, bytes) {
             Outcome::Read if bytes.len() - start_offset + original.frames.len() < limit_bytes => {}
             outcome => {

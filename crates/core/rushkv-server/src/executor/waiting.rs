@@ -55,8 +55,8 @@ pub(crate) enum Wait {
     Output(ConnectionId),
     /// The connection has unexecuted input, which may abandon this pop. See [`crate::compat::abandoned_pops`].
     Input(ConnectionId),
-    /// The reply is large, and the client buffers have no spare memory.
-    Memory,
+    /// The client buffers have no room for a reply below this power of two. Each has its own queue, so small replies pass large ones.
+    Memory(u32),
     /// An earlier request of the same connection and partition is parked.
     Predecessor,
     /// The keys of a blocking command are absent. See [`crate::executor::blocking`].
@@ -74,6 +74,11 @@ pub(crate) enum Wait {
 }
 
 impl Wait {
+    /// Returns the reason to wait for memory of a reply of at least `byte_count`.
+    pub(crate) fn from_reply_bytes(byte_count: usize) -> Self {
+        Self::Memory(byte_count.max(1).ilog2() + 1)
+    }
+
     /// Returns the reason that a refusal gives, as a predicate of "partition 7".
     pub(crate) fn describe_reason(self) -> &'static str {
         match self {
@@ -88,7 +93,7 @@ impl Wait {
             Self::LearnerPacing(..) => "limits writes of this size until a new copy has caught up",
             Self::LongQueue(_) => "has a queue of long requests",
             Self::Load(_) => "is waiting for the disk, for memory or for a long request",
-            Self::Memory => "has a large reply, and the server is short of memory for it",
+            Self::Memory(_) => "has a large reply, and the server is short of memory for it",
             Self::Clocks => rushkv_resp::native::DOUBTFUL_EXPIRY_REASON,
             Self::Keys => "has too many blocked commands of this connection",
             Self::Output(_) | Self::Input(_) | Self::Watches | Self::Predecessor | Self::Precedence(_) => {
@@ -453,6 +458,21 @@ impl WaitingRequests {
     #[inline]
     pub(crate) fn has_earlier_write(&self, partition: PartitionId) -> bool {
         !self.woken_writes.is_empty() || self.has_queue(Wait::WriteCapacity(partition))
+    }
+
+    /// Retries the requests whose replies are below `limit_bytes`, or all without a limit.
+    #[inline]
+    pub(crate) fn wake_memory_waiters(&mut self, limit_bytes: Option<usize>) {
+        let max_exponent = limit_bytes.map_or(u32::MAX, usize::ilog2);
+        let queues = self.queues.range(Wait::Memory(0)..=Wait::Memory(max_exponent));
+        for wait in queues.map(|(&wait, _)| wait).collect::<Vec<_>>() {
+            self.wake_queue(wait);
+        }
+    }
+
+    #[inline]
+    pub(crate) fn has_memory_waiters(&self) -> bool {
+        self.queues.range(Wait::Memory(0)..=Wait::Memory(u32::MAX)).next().is_some()
     }
 
     /// Retries the requests that wait for `wait`, until one of them has to wait for it again.

@@ -16,7 +16,7 @@ use rushkv_types::{Duration, Instant, LARGE_OUTPUT_BYTES};
 use crate::admission::scheduler::Scheduler;
 use crate::compat::late_writes::MIN_FREEZE_DURATION;
 use crate::frontend::connection::{Barrier, Connection, ConnectionLimits, Identity};
-use crate::frontend::memory::{Admission, Charge, ClientMemory};
+use crate::frontend::memory::{Charge, ClientMemory};
 use crate::{HashMap, ServerSettings, create_hash_map};
 
 /// The size from which a request or a reply is large.
@@ -356,16 +356,9 @@ impl Clients {
         };
         let is_read_delayed =
             !connection.is_native && self.scheduler.delays_read(id, &mut connection.schedule, now);
-        let needs_memory = match connection.admission {
-            // A hub would replace its link after a silence, and miss messages. It has only one request in flight.
-            _ if connection.is_pubsub_link => false,
-            Admission::Unneeded => self.memory.is_input_paused,
-            Admission::Waiting(_) => true,
-            Admission::Granted(_) => false,
-        };
         let should_pause = !connection.is_reset
             && (is_read_delayed
-                || needs_memory
+                || self.memory.must_pause_input(connection)
                 || (connection.has_backlog && input_bytes >= max_backlog_bytes));
         connection.is_input_end_hidden = should_pause && is_behind_blocking_command;
         if should_pause && !connection.is_stalled && !connection.is_native {
@@ -375,6 +368,10 @@ impl Clients {
         }
         if should_pause != connection.is_paused {
             connection.is_paused = should_pause;
+            // The client could not send during the pause.
+            if !should_pause && !connection.is_write_blocked {
+                connection.progress.restart_timeout(now);
+            }
             match &mut connection.tunnel {
                 Some(tunnel) => tunnel.set_paused(host, should_pause),
                 None => host.set_client_paused(id, should_pause),

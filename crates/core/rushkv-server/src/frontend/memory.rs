@@ -1,8 +1,10 @@
 //! The admission of requests and replies to the memory that all client connections share.
 //!
 //! Memory is reserved before it is used: for a large request before the rest of it is read, and for a large reply before its
-//! request takes effect. Below half of the limit, everything is admitted. Above, transfers wait in turn, and those in progress
-//! take at most a further eighth. So they advance even if the waiting ones hold most of the memory.
+//! request takes effect. Below half of the limit, everything is admitted. Above, a transfer may take only a fraction of the free
+//! memory, so those of one size always leave room for smaller ones. Larger transfers wait in turn until those in progress hold
+//! less than an eighth, so they advance even if the waiting ones hold most of the memory. A small request that has begun is
+//! always read to its end.
 //!
 //! A connection is closed only if it holds memory that others wait for, and its client does not advance.
 
@@ -14,11 +16,13 @@ use rushkv_session::{ConnectionMemory, MEMORY_WAIT_TIMEOUT, Pressure};
 use rushkv_types::driver::{CLIENT_READ_BYTES, ConnectionId, Host};
 use rushkv_types::{Duration, Instant};
 
-use crate::frontend::clients::{Clients, LARGE_TRANSFER_BYTES};
+use crate::frontend::clients::Clients;
 use crate::frontend::connection::{Barrier, Connection};
 
-/// The size from which a reply needs spare memory while three quarters of the limit are in use.
+/// The size below which a reply never waits.
 const LOW_MEMORY_REPLY_BYTES: usize = 4 << 10;
+/// The ratio of the free memory to the largest transfer that may take a part of it under [`Pressure::High`].
+const FREE_MEMORY_DIVISOR: usize = 32;
 /// The factor by which a grant grows when its request turns out to be larger.
 const GRANT_GROWTH_FACTOR: usize = 4;
 /// The input and output that count as progress. A client cannot keep its memory with single bytes.
@@ -67,9 +71,22 @@ impl Progress {
     }
 
     #[inline]
-    fn restart_timeout(&mut self, now: Instant) {
+    pub(crate) fn restart_timeout(&mut self, now: Instant) {
         *self = Self { advanced_at: now, byte_count: 0 };
     }
+}
+
+/// A request that needs a grant of `byte_count`.
+#[derive(Clone, Copy, Debug)]
+struct WaitingRequest {
+    id: ConnectionId,
+    byte_count: usize,
+    is_native: bool,
+}
+
+/// Returns the size from which a transfer must not take free memory of `total`. The last eighth is left for ungranted input.
+fn compute_transfer_limit(total: ConnectionMemory) -> usize {
+    total.get_spare_bytes(7, 8) / FREE_MEMORY_DIVISOR
 }
 
 /// The charges of all connections, and the transfers that wait for memory.
@@ -77,12 +94,12 @@ pub(crate) struct ClientMemory {
     pub total: ConnectionMemory,
     request_bytes: usize,
     reply_bytes: usize,
-    /// The connections in [`Admission::Waiting`], in the order of their admission.
-    admission_queue: VecDeque<ConnectionId>,
+    /// The connections in [`Admission::Waiting`], in the order of their arrival.
+    admission_queue: VecDeque<WaitingRequest>,
     /// When to close stalled connections, if transfers are waiting for memory.
     pub stall_deadline: Instant,
-    /// Whether requests hold so much memory that only connections with a grant are read.
-    pub is_input_paused: bool,
+    /// Whether requests hold so much memory that no new one is read.
+    is_input_paused: bool,
 }
 
 impl ClientMemory {
@@ -109,9 +126,33 @@ impl ClientMemory {
         self.total.get_limit_bytes() / 8
     }
 
-    fn can_admit_request(&self) -> bool {
-        self.total.get_pressure() < Pressure::High
-            || self.request_bytes + self.reply_bytes < self.get_reserve_bytes()
+    /// Returns whether `request` may be granted. Only the oldest waiting one may have any size.
+    fn can_admit_request(&self, request: WaitingRequest, is_oldest: bool) -> bool {
+        let has_reserve = self.total.get_pressure() < Pressure::High
+            || self.request_bytes + self.reply_bytes < self.get_reserve_bytes();
+        is_oldest && has_reserve
+            || request.byte_count < compute_transfer_limit(self.total)
+            // Its pause would also stop the small calls of all clients that share the connection.
+            || request.is_native && request.byte_count < self.total.get_spare_bytes(3, 4)
+    }
+
+    /// Removes the oldest waiting request that may be granted.
+    fn pop_admitted_request(&mut self) -> Option<WaitingRequest> {
+        let mut requests = self.admission_queue.iter().enumerate();
+        let index = requests.position(|(index, &request)| self.can_admit_request(request, index == 0))?;
+        self.admission_queue.remove(index)
+    }
+
+    /// Returns whether `connection` must not be read until memory is freed.
+    #[inline]
+    pub(crate) fn must_pause_input(&self, connection: &Connection) -> bool {
+        match connection.admission {
+            // A hub would replace its link after a silence, and miss messages. It has only one request in flight.
+            _ if connection.is_pubsub_link => false,
+            Admission::Unneeded => self.is_input_paused && !connection.needs_input_to_finish(),
+            Admission::Waiting(_) => true,
+            Admission::Granted(_) => false,
+        }
     }
 
     /// Returns the size from which a reply must wait, or `None` if none must. No flush has counted `uncharged_bytes` of replies yet.
@@ -120,13 +161,18 @@ impl ClientMemory {
         let total = self.total.replace_charge(0, uncharged_bytes);
         (total.get_pressure() == Pressure::High
             && self.reply_bytes + uncharged_bytes >= self.get_reserve_bytes())
-        .then(|| if total.get_spare_bytes(3, 4) == 0 { LOW_MEMORY_REPLY_BYTES } else { LARGE_TRANSFER_BYTES })
+        .then(|| compute_transfer_limit(total).max(LOW_MEMORY_REPLY_BYTES))
     }
 
     /// Grants or queues the request that is arriving on the connection `id`, if it is large.
     #[inline]
     pub(crate) fn update_admission(&mut self, id: ConnectionId, connection: &mut Connection, now: Instant) {
         let needed_bytes = connection.get_incomplete_bytes();
+        let request = WaitingRequest {
+            id,
+            byte_count: needed_bytes + CLIENT_READ_BYTES,
+            is_native: connection.is_native,
+        };
         match connection.admission {
             _ if needed_bytes <= CLIENT_READ_BYTES => connection.admission = Admission::Unneeded,
             // The buffered input executes first, and is not read further until then.
@@ -135,16 +181,17 @@ impl ClientMemory {
             Admission::Granted(granted_bytes) if needed_bytes <= granted_bytes => {}
             // A request that holds memory precedes those that hold none.
             Admission::Granted(granted_bytes) => {
-                let grown_bytes = MAX_REQUEST_BYTES.min(GRANT_GROWTH_FACTOR * granted_bytes);
-                connection.admission = Admission::Waiting(grown_bytes.max(needed_bytes + CLIENT_READ_BYTES));
-                self.admission_queue.push_front(id);
+                let byte_count =
+                    MAX_REQUEST_BYTES.min(GRANT_GROWTH_FACTOR * granted_bytes).max(request.byte_count);
+                connection.admission = Admission::Waiting(byte_count);
+                self.admission_queue.push_front(WaitingRequest { byte_count, ..request });
             }
-            Admission::Unneeded if self.admission_queue.is_empty() && self.can_admit_request() => {
-                connection.grant_input(needed_bytes + CLIENT_READ_BYTES, now)
+            Admission::Unneeded if self.can_admit_request(request, self.admission_queue.is_empty()) => {
+                connection.grant_input(request.byte_count, now)
             }
             Admission::Unneeded => {
-                connection.admission = Admission::Waiting(needed_bytes + CLIENT_READ_BYTES);
-                self.admission_queue.push_back(id);
+                connection.admission = Admission::Waiting(request.byte_count);
+                self.admission_queue.push_back(request);
             }
         }
     }
@@ -166,6 +213,13 @@ impl Connection {
     #[inline]
     fn get_queued_bytes(&self) -> usize {
         if self.session.is_queuing() { self.session.get_memory_bytes() } else { 0 }
+    }
+
+    /// Returns whether the connection holds a part of a request or transaction, and no earlier request whose end would free memory.
+    fn needs_input_to_finish(&self) -> bool {
+        (self.input.len() > self.input_offset || self.session.is_queuing())
+            && !self.has_backlog
+            && self.parked_count + self.output.get_reservation_count() == 0
     }
 
     fn grant_input(&mut self, granted_bytes: usize, now: Instant) {
@@ -221,8 +275,10 @@ impl Connection {
     }
 
     /// Returns whether the connection can grow without an admission, and a close would discard no reply of a write and no message.
-    fn has_unadmitted_memory(&self) -> bool {
-        (self.is_write_blocked || self.task.is_some() || self.barrier == Barrier::BlockingCommand)
+    fn has_unadmitted_memory(&self, now: Instant) -> bool {
+        (self.is_write_blocked && self.has_stalled_client(now)
+            || self.task.is_some()
+            || self.barrier == Barrier::BlockingCommand)
             && !self.has_undelivered_write()
             && !self.is_pubsub_link
     }
@@ -236,18 +292,18 @@ impl Clients {
         now: Instant,
         has_waiting_replies: bool,
     ) {
-        while self.memory.total.is_exceeded()
-            && let Some(&(_, id)) = self.list_by_charge(Connection::has_unadmitted_memory).last()
-        {
-            self.evict_connection(host, id);
+        if self.memory.total.is_exceeded() {
+            let is_short = |clients: &Self| clients.memory.total.is_exceeded();
+            self.evict_largest_connections(host, is_short, |connection| {
+                connection.has_unadmitted_memory(now)
+            });
         }
         if now >= self.memory.stall_deadline {
             self.memory.stall_deadline = now + STALL_CHECK_INTERVAL;
-            self.close_stalled_connections(host, now);
+            let is_short = |clients: &Self| !clients.has_spare_memory();
+            self.evict_largest_connections(host, is_short, |connection| connection.has_stalled_client(now));
         }
-        while self.memory.can_admit_request()
-            && let Some(id) = self.memory.admission_queue.pop_front()
-        {
+        while let Some(WaitingRequest { id, .. }) = self.memory.pop_admitted_request() {
             if let Some((connection, _)) = self.get_scheduled_connection(id)
                 && let Admission::Waiting(bytes) = connection.admission
             {
@@ -270,10 +326,10 @@ impl Clients {
             || has_waiting_replies && memory.find_reply_limit(0).is_some()
     }
 
-    /// Stops reading once all but the replies take 3/4 of the limit, until they take 5/8. Each connection could otherwise add a read.
+    /// Stops reading once all but the replies take the whole limit, until they take 7/8. Each connection could otherwise add a read.
     fn update_input_pause(&mut self, host: &mut dyn Host, now: Instant) {
         let memory = &mut self.memory;
-        let max_eighths = if memory.is_input_paused { 5 } else { 6 };
+        let max_eighths = if memory.is_input_paused { 7 } else { 8 };
         let is_input_paused =
             memory.total.replace_charge(memory.reply_bytes, 0).get_spare_bytes(max_eighths, 8) == 0;
         if is_input_paused != std::mem::replace(&mut memory.is_input_paused, is_input_paused) {
@@ -283,16 +339,21 @@ impl Clients {
         }
     }
 
-    /// Closes the largest connections with a stalled client, while memory is short and those hold half of the reserve.
+    /// Closes the largest connections that `is_selected` accepts, while `is_short` holds and those hold half of the reserve.
     #[cold]
-    fn close_stalled_connections(&mut self, host: &mut dyn Host, now: Instant) {
-        let mut stalled = self.list_by_charge(|connection| connection.has_stalled_client(now));
-        let mut stalled_bytes: usize = stalled.iter().map(|(bytes, _)| bytes).sum();
-        while !self.has_spare_memory()
-            && stalled_bytes >= self.memory.get_reserve_bytes() / 2
-            && let Some((bytes, id)) = stalled.pop()
+    fn evict_largest_connections(
+        &mut self,
+        host: &mut dyn Host,
+        is_short: impl Fn(&Self) -> bool,
+        is_selected: impl Fn(&Connection) -> bool,
+    ) {
+        let mut selected = self.list_by_charge(is_selected);
+        let mut selected_bytes: usize = selected.iter().map(|(bytes, _)| bytes).sum();
+        while is_short(self)
+            && selected_bytes >= self.memory.get_reserve_bytes() / 2
+            && let Some((bytes, id)) = selected.pop()
         {
-            stalled_bytes -= bytes;
+            selected_bytes -= bytes;
             self.evict_connection(host, id);
         }
     }
@@ -318,5 +379,40 @@ impl Clients {
         );
         host.count_event("server_connection_evicted");
         self.close_connection(host, id);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn input_pause_lets_a_partial_request_finish() {
+        let memory = ClientMemory { is_input_paused: true, ..ClientMemory::new(128 << 20) };
+        let mut connection = Connection::default();
+        assert!(memory.must_pause_input(&connection), "a new request waits");
+        connection.input = vec![0; 27_000];
+        assert!(!memory.must_pause_input(&connection), "only further input frees this memory");
+        connection.parked_count = 1;
+        assert!(memory.must_pause_input(&connection), "a pipeline first waits for its earlier requests");
+    }
+
+    #[test]
+    fn transfers_of_one_size_leave_room_for_smaller_ones() {
+        let mut memory = ClientMemory::new(128 << 20);
+        for byte_count in [8 << 20, 1 << 20, 200_000, 70_000] {
+            let request = WaitingRequest { id: 1, byte_count, is_native: false };
+            assert!(memory.can_admit_request(request, true), "no room for a request of {byte_count} bytes");
+            assert!(memory.find_reply_limit(0).is_none_or(|limit_bytes| byte_count < limit_bytes));
+            while memory.can_admit_request(request, true) {
+                let (request_bytes, reply_bytes) = (byte_count / 2, byte_count / 2);
+                let charge = Charge { total_bytes: byte_count, request_bytes, reply_bytes };
+                memory.replace_charge(Charge::default(), charge);
+            }
+            memory.admission_queue.push_back(request);
+        }
+        assert!(!memory.total.is_exceeded() && memory.pop_admitted_request().is_none());
+        memory.admission_queue.push_back(WaitingRequest { id: 2, byte_count: 50_000, is_native: false });
+        assert_eq!(memory.pop_admitted_request().map(|request| request.id), Some(2));
     }
 }

@@ -24,6 +24,7 @@ use crate::executor::commits::Dependency;
 use crate::executor::execution::Submission;
 use crate::executor::request::{Operation, Origin, Request, RequestHeader};
 use crate::executor::waiting::Wait;
+use crate::frontend::clients::LARGE_TRANSFER_BYTES;
 use crate::frontend::local::CommandResult;
 use crate::{Server, UserRole};
 
@@ -240,10 +241,10 @@ impl Server {
         let create_size = |max_bytes| ReadSize::new(max_bytes, request.commands[0].arguments[3]);
         let upload_limit_bytes = self.settings.client_buffer_bytes as u64 / 2;
         match transfer {
-            TransferRequest::ReadPage { .. } | TransferRequest::ReadLog { max_bytes: 1.., .. }
-                if self.clients.memory.find_reply_limit(self.turn.reply_bytes).is_some() =>
+            TransferRequest::ReadPage { max_bytes, .. } | TransferRequest::ReadLog { max_bytes, .. }
+                if let Some(wait) = self.check_transfer_memory(max_bytes as usize) =>
             {
-                return Some(Wait::Memory);
+                return Some(wait);
             }
             TransferRequest::ReadPage { start, next_key, max_bytes } => self.read_page(
                 host,
@@ -271,6 +272,13 @@ impl Server {
             _ => self.send_reply(host, origin, Version::NONE, &encode_reply(status, TransferData::None)),
         }
         None
+    }
+
+    /// Returns the reason to wait if a reply of about `max_bytes` has no room. A read of 0 bytes returns no data.
+    fn check_transfer_memory(&self, max_bytes: usize) -> Option<Wait> {
+        let limit_bytes = self.clients.memory.find_reply_limit(self.turn.reply_bytes)?;
+        (max_bytes > 0 && limit_bytes <= max_bytes.max(LARGE_TRANSFER_BYTES))
+            .then(|| Wait::from_reply_bytes(limit_bytes))
     }
 
     fn build_transfer_status(

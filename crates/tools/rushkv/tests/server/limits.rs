@@ -1,6 +1,7 @@
 //! Malformed and oversized input, and the memory that connections can hold.
 
-use std::io::Write;
+use std::io::{Read, Write};
+use std::sync::mpsc::{RecvTimeoutError, channel};
 use std::time::Duration;
 
 use anyhow::ensure;
@@ -137,7 +138,7 @@ fn stalled_large_requests_are_closed_when_another_one_waits() {
         Ok(())
     })
     .unwrap();
-    assert_eq!(execute_binary_command(&mut client, &[b"SET", b"k", &[b'x'; 1 << 20]]), "OK");
+    assert_eq!(execute_binary_command(&mut client, &[b"SET", b"k", &vec![b'x'; 2 << 20]]), "OK");
     assert!(fetch_info_field(&mut client, "client_buffer_bytes") < 64 << 20);
 }
 
@@ -193,6 +194,75 @@ fn uploads_that_advance_are_slowed_and_not_closed() {
             client.read_reply()
         });
     }
+}
+
+/// Runs `check` while `advance` is applied to each of `slow_clients` every 100 ms, and those hold half of the client buffers of `address`.
+fn run_beside_slow_transfers(
+    address: &str,
+    mut slow_clients: Vec<PlainClient>,
+    advance: impl Fn(&mut PlainClient) + Send,
+    check: impl FnOnce(&mut PlainClient),
+) {
+    std::thread::scope(|scope| {
+        let (_stop_sender, stop_receiver) = channel::<()>();
+        scope.spawn(move || {
+            while stop_receiver.recv_timeout(Duration::from_millis(100)) == Err(RecvTimeoutError::Timeout) {
+                slow_clients.iter_mut().for_each(&advance);
+            }
+        });
+        let mut client = PlainClient::connect(address);
+        wait_until(TIMEOUT, || {
+            let buffer_bytes = fetch_info_field(&mut client, "client_buffer_bytes");
+            ensure!(buffer_bytes >= 64 << 20, "client_buffer_bytes is {buffer_bytes}, expected 64 MiB");
+            Ok(())
+        })
+        .unwrap();
+        check(&mut client);
+    });
+}
+
+#[test]
+fn slow_uploads_leave_room_for_smaller_requests() {
+    let cluster = start_cluster_without_failover();
+    let primary = &find_primary(&cluster);
+    let mut slow_clients: Vec<_> = (0..4).map(|_| PlainClient::connect(primary)).collect();
+    for slow_client in &mut slow_clients {
+        slow_client.stream.write_all(b"*2\r\n$4\r\nECHO\r\n$22000000\r\n").unwrap();
+    }
+    let advance = |slow_client: &mut PlainClient| _ = slow_client.stream.write_all(&[b'x'; 4096]);
+    run_beside_slow_transfers(primary, slow_clients, advance, |client| {
+        let mut request = Vec::new();
+        encode_request(&mut request, &[&b"EXISTS"[..], b"k", &[b'x'; 50_000]]);
+        let mut clients: Vec<_> = (0..600).map(|_| PlainClient::connect(primary)).collect();
+        clients.iter_mut().for_each(|client| client.stream.write_all(&request).unwrap());
+        client.assert_replies(&[("PING", "PONG")]);
+        assert!(clients.iter_mut().all(|client| client.read_reply().is_some()));
+        assert_eq!(execute_binary_command(client, &[b"ECHO", &[b'x'; 500_000]]).len(), 500_000);
+        let buffer_bytes = fetch_info_field(client, "client_buffer_bytes");
+        assert!(buffer_bytes >= 64 << 20, "the uploads have ended: client_buffer_bytes is {buffer_bytes}");
+    });
+}
+
+#[test]
+fn slow_downloads_leave_room_for_smaller_replies_and_jobs() {
+    let cluster = start_cluster_without_failover();
+    let primary = &find_primary(&cluster);
+    let (mut writer, value) = (PlainClient::connect(primary), vec![b'x'; 8_000_000]);
+    assert_eq!(execute_binary_command(&mut writer, &[b"SET", b"large", &value]), "OK");
+    assert_eq!(execute_binary_command(&mut writer, &[b"SET", b"medium", &value[..300_000]]), "OK");
+    let mut slow_clients: Vec<_> = (0..20).map(|_| PlainClient::connect(primary)).collect();
+    for slow_client in &mut slow_clients {
+        slow_client.stream.write_all("GET large\r\n".repeat(20).as_bytes()).unwrap();
+        slow_client.stream.set_nonblocking(true).unwrap();
+    }
+    let advance = |slow_client: &mut PlainClient| _ = slow_client.stream.read(&mut [0; 200_000]);
+    run_beside_slow_transfers(primary, slow_clients, advance, |client| {
+        let script = b"for i = 1, 3000000 do end return redis.call('INCR', KEYS[1])";
+        for count in 1..=3 {
+            assert_eq!(client.execute_command("GET medium").len(), 300_000);
+            assert_eq!(execute_binary_command(client, &[b"EVAL", script, b"1", b"count"]), count.to_string());
+        }
+    });
 }
 
 #[test]

@@ -97,7 +97,7 @@ impl From<Wait> for DelayCause {
             Wait::WriteCapacity(_) | Wait::LearnerPacing(..) => Self::Backpressure,
             Wait::LongQueue(_) => Self::LongRequest,
             Wait::Load(_) => Self::DiskRead,
-            Wait::Output(_) | Wait::Memory => Self::Output,
+            Wait::Output(_) | Wait::Memory(_) => Self::Output,
             // A command that can wait for keys is not timed.
             Wait::Predecessor | Wait::Watches | Wait::Input(_) | Wait::Keys | Wait::Precedence(_) => {
                 Self::Predecessor
