@@ -334,7 +334,7 @@ pub enum ServerFrame<'a> {
         /// The routes. Each partition is below `partition_count`.
         routes: Vec<Route<'a>>,
     },
-    /// The answer to `Ping`, with the cluster's active feature version.
+    /// The answer to `Ping`, with the cluster's active feature version. A subscriber also gets one when that version changes.
     Pong(WallTime, FeatureVersion),
     /// The members of all partitions, or of the changed ones. It follows the `Routes` frame of the same change.
     Members(Vec<Members<'a>>),

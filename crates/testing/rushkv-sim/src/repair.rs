@@ -30,6 +30,8 @@ struct AcceptedLoss {
     entries: Vec<CommittedEntry>,
     /// A running member had all of them.
     has_intact_member: bool,
+    /// The start of the recovery. The new primary can write a dead letter before the cluster is healthy.
+    recovery_time: Time,
 }
 
 impl Simulation {
@@ -131,6 +133,7 @@ impl Simulation {
         let list_state =
             |&partition| (self.oracles.list_commits(partition), self.has_intact_member(partition));
         let states: Vec<_> = partitions.iter().map(list_state).collect();
+        let recovery_time = self.world.now;
         let announcements = match self.force_recovery(partitions.clone())? {
             Ok(AdminReply::Recovery { is_applied: true, partitions, .. }) => partitions,
             Ok(AdminReply::Pending { .. }) => return Ok(Vec::new()),
@@ -146,7 +149,7 @@ impl Simulation {
         let create_loss = |announcement: PartitionRecovery| {
             let (entries, has_intact_member) =
                 states.remove(&announcement.partition).expect("the partition was requested");
-            AcceptedLoss { announcement, entries, has_intact_member }
+            AcceptedLoss { announcement, entries, has_intact_member, recovery_time }
         };
         Ok(announcements.into_iter().map(create_loss).collect())
     }
@@ -184,7 +187,7 @@ impl Simulation {
         self.world.count_probe(probe, 0, self.world.now);
         let (partition_count, commit_time) = (plan.topology.partition_count, first_lost.commit_time);
         self.clients.edit_history(|history| {
-            history.roll_back_partition(partition, partition_count, commit_time);
+            history.roll_back_partition(partition, partition_count, commit_time, loss.recovery_time);
             // The divergent entries hold an unknown subset of the later writes.
             if has_diverged {
                 history.remove_slots_written_since(partition, partition_count, commit_time);

@@ -178,7 +178,7 @@ impl SupersededWrites {
         }
     }
 
-    /// Records that a write of `slot` from the peer address `forwarder` has executed or ended at `now`.
+    /// Records that a write of `slot` from the peer address `forwarder` has arrived, executed or ended at `now`.
     pub(crate) fn record_forwarded_write(&mut self, slot: Slot, forwarder: Address, now: Instant) {
         if let Some((address, open_at)) = self.forwarded_writes.insert(slot, (forwarder, now))
             && address != self.forwarded_writes[&slot].0

@@ -88,6 +88,22 @@ pub(crate) fn is_forwarded_flush(header: &RequestHeader) -> bool {
 }
 
 impl Server {
+    /// Records the arrival of the write of `header`, which is no flush, before any wait: it may execute while a forwarded write
+    /// that arrives later awaits its confirmation, so the challenge of that one must count it.
+    #[inline]
+    pub(crate) fn record_write_arrival(&mut self, header: &RequestHeader) {
+        let (writes, id) = (&mut self.superseded_writes, header.origin.connection);
+        if !is_tunnel(id) {
+            return writes.record_attempt(header);
+        }
+        // A write that this server forwards to itself has arrived before.
+        let tunnel = self.clients.get_connection(id).and_then(|connection| connection.tunnel.as_ref());
+        let own_address = &self.settings.replication.info.peer_address;
+        if let Some(tunnel) = tunnel.filter(|tunnel| tunnel.peer.address != *own_address) {
+            writes.record_forwarded_write(header.slot, tunnel.peer.address.clone(), self.now);
+        }
+    }
+
     /// Returns the reason to wait if `request` follows a forwarded write that has not executed, or is an unconfirmed one.
     /// A count or a scan cannot observe uncommitted writes, so it also waits for the uncertain ones.
     #[inline]

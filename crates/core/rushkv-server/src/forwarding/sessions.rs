@@ -221,7 +221,6 @@ impl Server {
         let connection =
             self.clients.modify_connection(origin.connection).expect("a request has a connection");
         if is_write {
-            self.superseded_writes.record_attempt(&request.header);
             connection.resend_risk.record_write();
         }
         connection.pipelines.count_forwarded_request(self.forwarding.demotion_count);

@@ -1,4 +1,4 @@
-//! Tells all native clients of a server which partitions it has given away.
+//! Tells all native clients of a server which partitions it has given away, and its subscribers of a new feature version.
 //!
 //! A client subscribes to a few servers, and those learn of a planned change only with their next heartbeat. Until
 //! then the client depends on a redirect, which never comes if the former primary freezes. So the former primary
@@ -11,7 +11,7 @@ use std::collections::BTreeSet;
 
 use rushkv_resp::native;
 use rushkv_types::driver::ConnectionId;
-use rushkv_types::{Duration, Instant, PartitionId};
+use rushkv_types::{Duration, FeatureVersion, Instant, PartitionId};
 
 use crate::Server;
 
@@ -27,13 +27,33 @@ pub(crate) struct Departures {
     frame: Vec<u8>,
     recipients: Vec<ConnectionId>,
     next_round_at: Instant,
+    /// The latest one that the subscribers have been sent. A new subscriber asks for it.
+    announced_version: FeatureVersion,
 }
 
 impl Server {
+    /// Sends a `Pong` to the subscribers. Until they have it, their writes lack deadlines, and their pops lack receipts.
+    #[cold]
+    fn announce_feature_version(&mut self) {
+        self.departures.announced_version = self.replicator.get_feature_version();
+        self.clients.subscribers.clone().into_iter().for_each(|id| self.send_pong(id));
+    }
+
+    /// Sends the wall time and the feature version to the native connection `id`.
+    pub(crate) fn send_pong(&mut self, id: ConnectionId) {
+        let wall_time = self.replicator.get_wall_time(self.now);
+        let connection = self.clients.modify_connection(id).expect("the recipient is connected");
+        let output = connection.output.get_unordered_buffer();
+        native::write_pong(output, wall_time, self.replicator.get_feature_version());
+    }
+
     /// Continues or starts a round, and returns the time by which it must be called again.
     #[inline]
     pub(crate) fn announce_departures(&mut self) -> Instant {
-        let Departures { partitions, frame, recipients, next_round_at } = &mut self.departures;
+        if self.departures.announced_version != self.replicator.get_feature_version() {
+            self.announce_feature_version();
+        }
+        let Departures { partitions, frame, recipients, next_round_at, .. } = &mut self.departures;
         if recipients.is_empty() && !partitions.is_empty() && self.now >= *next_round_at {
             frame.clear();
             native::write_map_routes(frame, self.replicator.get_map(), std::mem::take(partitions));

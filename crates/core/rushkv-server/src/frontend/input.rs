@@ -360,15 +360,7 @@ impl Server {
             ClientFrame::Unsubscribe => _ = self.clients.subscribers.remove(&caller.id),
             ClientFrame::Shed(call_count) => self.record_client_refusals(caller, call_count),
             ClientFrame::Deadline(deadline) => self.record_write_deadline(caller.id, deadline),
-            ClientFrame::Ping => {
-                let wall_time = self.replicator.get_wall_time(self.now);
-                let connection = self.clients.modify_connection(caller.id).expect("the caller is connected");
-                native::write_pong(
-                    connection.output.get_unordered_buffer(),
-                    wall_time,
-                    self.replicator.get_feature_version(),
-                );
-            }
+            ClientFrame::Ping => self.send_pong(caller.id),
         }
         Continue(length)
     }

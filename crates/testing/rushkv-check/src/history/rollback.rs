@@ -25,17 +25,20 @@ impl History {
         self.operations.retain(|operation| !slots.contains(&operation.request.compute_slot()));
     }
 
-    /// Rewrites the outcomes as if `partition` had stopped at `commit_time`, when its first lost entry committed.
+    /// Rewrites the outcomes as if `partition` had stopped at `commit_time`, when its first lost entry committed, until its
+    /// recovery at `recovery_time`. The operations that began after that keep their outcomes.
     ///
-    /// Later reads must then find every write that completed before `commit_time`, and none that began after it. This
+    /// Later reads must then find every write that completed before `commit_time`, and none that began in between. This
     /// discards replies and all scans, so check the history first.
     pub fn roll_back_partition(
         &mut self,
         partition: PartitionId,
         partition_count: u32,
         commit_time: Timestamp,
+        recovery_time: Timestamp,
     ) {
-        for operation in &mut self.operations {
+        for operation in self.operations.iter_mut().filter(|operation| operation.invoked_at <= recovery_time)
+        {
             if find_page(operation).is_some() {
                 operation.outcome = Outcome::Failed;
             } else if operation.request.compute_partition(partition_count) != partition {

@@ -102,8 +102,8 @@ fn rollback_keeps_earlier_writes_and_forbids_later_ones() {
     let script = "0 1 INCR k -> 1 \n 2 6 INCR k -> 2 \n 7 8 INCR k -> 3 \n 8 9 GET k -> \"3\"";
     for (reply, is_valid) in [("null", false), ("\"1\"", true), ("\"2\"", true), ("\"3\"", false)] {
         let mut history = parse_script(script);
-        history.roll_back_partition(PartitionId(0), 1, 5 * MILLISECOND);
         history.merge_history(parse_script(&format!("20 21 GET k -> {reply}")));
+        history.roll_back_partition(PartitionId(0), 1, 5 * MILLISECOND, 10 * MILLISECOND);
         assert_eq!(list_violations(&history, &settings).is_empty(), is_valid, "the final read is {reply}");
     }
 }
@@ -132,6 +132,8 @@ fn detects_early_late_and_undone_expiry() {
     assert_nonlinearizable(script, "null", "\"x\"");
     assert_nonlinearizable("0 1 SET k x PX 100 -> \"OK\" \n 40 41 PTTL k -> ?", "60", "100");
     assert_nonlinearizable("0 1 SET k x PX 100 -> uncertain \n 500 501 PTTL k -> ?", "100", "110");
+    let script = "0 1 SET k x -> \"OK\" \n 2 2 PEXPIRE k 1 100 -> uncertain \n 10 11 PTTL k -> ?";
+    assert_nonlinearizable(script, "50", "110");
 }
 
 #[test]

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use rushkv_check::history::{Operation, Outcome, Reply, Request};
 use rushkv_server::Server;
 
-use super::Clients;
+use super::{Clients, MAX_TTL};
 use crate::driver::{Endpoint, Time};
 use crate::oracles::ReceiptEffect;
 use crate::report::{Violation, ViolationKind};
@@ -122,13 +122,18 @@ impl Clients {
         self.finished_flags.push(true);
     }
 
+    /// Lets a return restore the rest of a TTL of `key`.
+    fn add_restored_ttl(&mut self, key: &str, now: Time) {
+        self.add_uncertain_write(PARTITION_CLIENT, format!("PEXPIRE {key} 1 {}", MAX_TTL.as_millis()), now);
+    }
+
     /// Lets a return without a receipt restore a deadline of `key`, if that has ever had one.
     fn add_restored_deadline(&mut self, key: &str, now: Time) {
         let prefix = format!("PEXPIRE {key} ");
         let mut commands =
             self.history.operations.iter().flat_map(|operation| operation.request.get_commands());
         if commands.any(|command| command.contains(&prefix)) {
-            self.add_uncertain_write(PARTITION_CLIENT, prefix + "1", now);
+            self.add_restored_ttl(key, now);
         }
     }
 
@@ -141,6 +146,9 @@ impl Clients {
                 }
                 ReceiptEffect::Write(key, write) if self.has_history_key(&key) => {
                     self.add_uncertain_write(PARTITION_CLIENT, write, now)
+                }
+                ReceiptEffect::Deadline(key) if self.has_history_key(&key) => {
+                    self.add_restored_ttl(&key, now)
                 }
                 ReceiptEffect::Confirmation(key, items) if self.has_history_key(&key) => {
                     self.confirmed_pops.push((key, items))

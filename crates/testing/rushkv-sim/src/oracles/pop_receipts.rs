@@ -13,8 +13,10 @@ use rushkv_store::{CONTROL_KEY, FragmentJoiner, iter_entry_mutations};
 pub enum ReceiptEffect {
     /// The items have returned with this command.
     Push(String, String),
-    /// This command has added or removed a dead letter, or has restored the deadline of the key.
+    /// This command has added or removed a dead letter.
     Write(String, String),
+    /// The key has its deadline again.
+    Deadline(String),
     /// The last copy of these items of a list has been deleted, although the list has not.
     Confirmation(String, Vec<String>),
 }
@@ -154,9 +156,8 @@ fn describe_decision(
             each.key.name == queue.as_bytes()
                 && matches!(each.change, Change::PutHeader(header) if header.expires_at.is_some())
         };
-        // As an uncertain write, this permits any later deadline.
         if mutations.iter().any(has_deadline) {
-            effects.push(ReceiptEffect::Write(queue.clone(), format!("PEXPIRE {queue} 1")));
+            effects.push(ReceiptEffect::Deadline(queue.clone()));
         }
     } else if push[0] != "ZADD"
         && !may_be_cancelled

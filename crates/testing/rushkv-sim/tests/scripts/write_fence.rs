@@ -69,6 +69,36 @@ fn forwarded_write_of_a_closed_connection_is_applied_only_if_its_slot_has_no_lat
 }
 
 #[test]
+fn flush_of_a_closed_connection_does_not_delete_a_later_write_that_is_still_waiting() {
+    const FORWARDED_WRITE: &str = "EVAL_RO return(1) 1 {a}\nSET {a} new";
+    // A direct write waits for the barrier, and a forwarded one for the answer to its challenge.
+    for is_forwarded in [true, false] {
+        let mut script = start_flush_cluster(1);
+        let (server, [primary, backup, _]) = (find_non_member(&script), script.get_members());
+        let forwarder = if is_forwarded { backup } else { server };
+        let [closed, direct, forwarded] = [server, primary, forwarder].map(|each| script.open_session(each));
+        let write_through_forwarder = |script: &mut Script| {
+            script.send_lines(forwarded, FORWARDED_WRITE);
+            assert_eq!([(); 2].map(|()| script.read_session_text(forwarded)), ["1", "OK"]);
+        };
+        write_through_forwarder(&mut script);
+        script.run_for(500);
+        script.impair_link(&[server], &[primary], LinkEffect::DelayMs(12), 1_000);
+        script.impair_link(&[primary], &[backup], LinkEffect::DelayMs(12), 1_000);
+        script.send_lines(closed, "FLUSHALL");
+        script.run_for(1);
+        script.simulation.world.close_client_end(closed);
+        script.run_for(2);
+        match is_forwarded {
+            true => write_through_forwarder(&mut script),
+            false => assert_eq!(script.execute_in_session(direct, "SET {a} new"), "OK"),
+        }
+        script.run_for(3_000);
+        assert_eq!(script.execute_in_session(direct, "GET {a}"), "new", "is_forwarded: {is_forwarded}");
+    }
+}
+
+#[test]
 fn forwarded_writes_of_a_half_closed_connection_do_not_supersede_each_other() {
     let mut script = start_flush_cluster(1);
     script.run_for(100);

@@ -275,8 +275,10 @@ impl<'a> Executor<'a, '_> {
                 self.objects.insert(key, Rc::new(Object { deadline: None, ..Object::clone(&object) }));
                 expect_integer(deadline.is_some())
             }
-            ("PEXPIRE", [ttl], _) => {
-                let deadline = Some(self.compute_deadline(ttl)?);
+            // With two arguments, it stands for a write of the cluster that restores a TTL between them.
+            ("PEXPIRE", [min_ttl @ max_ttl] | [min_ttl, max_ttl], _) => {
+                let latest = self.compute_deadline(max_ttl)?.latest;
+                let deadline = Some(Interval { latest, ..self.compute_deadline(min_ttl)? });
                 self.objects.insert(key, Rc::new(Object { deadline, ..Object::clone(&object) }));
                 expect_integer(1)
             }
