@@ -26,11 +26,11 @@ writes a dead letter, and only from a receipt, so it never duplicates a queued i
 
 | Situation | Outcome |
 |---|---|
-| `DEL`, expiry, a flush or a restore in place | The pop records cancel the receipt, as they cancel a return |
+| `DEL`, expiry, a flush or a restore in place | The pop records cancel the receipt, as they cancel a return. A restore in place misses a queue that is empty, which is an open bug |
 | A full disk | All three decisions are admitted. None adds an item |
 | The key of the dead letters has another type or a deadline | The next of `:rkv-undelivered-1`, `-2` and so on is used, so no receipt blocks the index |
 | A standby | It copies the receipts with the other hidden keys, and starts their timeouts once it is active. Its versions exceed those of the former cluster, so equal epochs confuse nothing |
-| A backup | It has no hidden keys. An item in a receipt counts as popped, which it is at that version |
+| A backup | It has no hidden keys. An item in a receipt counts as popped, so a restore loses it if it was never delivered. That is an open bug |
 | A confirmation that cannot arrive, after a crash, a switchover or the removal of its user | The dead letter has a delivered item. The manual says so |
 
 ## What could not be deleted
@@ -55,7 +55,7 @@ Eight consumers of one list on four shared cores, with three faults per run. Two
 
 - Each blocking pop logs its items once more, and is followed by a second entry. Its reply does not wait for that. The servers used 108 to 164 µs of CPU per direct pop instead of 102 to 128, and 160 to 200 instead of 104 to 146 through the
   proxy (three runs each, at a load average of up to 114). Other commands test one more flag.
-- The receipt counts toward the size limit of a write, so a `BLMPOP` or `BZMPOP` of over about 16 MB can now be refused. It takes nothing then.
+- The receipt does not count toward the size limits of a write, so the log entry of a `BLMPOP` or `BZMPOP` can exceed them by up to 31 MiB.
 - A connection that ends directly after a pop stays open until the acknowledgment, which Linux delays by up to 40 ms.
 - A client that reads its item and resets the connection within that delay leaves a dead letter. A reset does not show whether the reply arrived first.
 
@@ -69,3 +69,19 @@ in three of eight pops with a receipt. The planted bugs are `unacknowledged_item
 - The first version confirmed at any poll before the close. `BLPOP` followed by `QUIT`, or by a plain close, then left a dead letter every time, because the connection was gone before the next poll. The close now waits.
 - The first oracle reported three losses in 400 seeds. All followed a recovery with accepted data loss, after which the simulator edits the history.
 - The history first lacked the deadline that a release restores, so seed 3296 saw a list expire without one. The oracle now adds it.
+- A receipt first counted toward the limits of a write, and its confirmation toward the rate limit of its user. Both broke programs that worked with 0.4.0.
+- A standby was assumed to have the feature version of its active cluster. Nothing ensured that.
+
+## Open bugs
+
+A tester found these. All but the last have a test that is expected to fail, in `tests/known_issues/test_pop_receipts.py` or `tests/upgrade/test_feature_versions.py`. No fix has been tried.
+
+| Bug | Candidate fix |
+|---|---|
+| A backup or an archive omits the item of an open receipt | Export the receipt as its dead letter |
+| A restore in place leaves the receipt of an empty queue, so the item is both queued and a dead letter | `DEL` each restored key before its first write. That needs the set of written keys, and counts toward the limits of an atomic restore |
+| A promoted standby below feature version 2 never abandons the receipts that it has copied | Scan at any version. That helps only if it runs 0.5.0 |
+| After the promotion of a standby of 0.4.0, the pops that a client has routed before it knows that cluster's version fail with `unknown command`. They take nothing | Send the plain pop after that refusal |
+| A direct pop that has blocked since before the finalization writes no receipt | Decide at each execution, and keep the decision with the job and the uncommitted reply |
+| A reset right after the reply leaves a dead letter of a delivered item | None known, see the costs |
+| Pops on a full disk of 256 MiB use up its reserve and stop the partition, also in 0.4.0 | Hold writes for a checkpoint before the log takes its space. The cause is not traced, and a test needs a small file system |

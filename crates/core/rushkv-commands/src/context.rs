@@ -170,6 +170,6 @@ impl<'a> Context<'a> {
 #[inline]
 pub(crate) fn check_output_size(reply: &[u8], mutations: &MutationBuffer) -> Result {
     check_limit("reply", reply.len(), MAX_REPLY_BYTES).map_err(Failure::Oversized)?;
-    check_limit("write", mutations.as_bytes().len() + mutations.publication_bytes, MAX_MUTATION_BYTES)
+    check_limit("write", mutations.count_limited_bytes() + mutations.publication_bytes, MAX_MUTATION_BYTES)
         .map_err(Failure::Oversized)
 }

@@ -376,7 +376,7 @@ impl<'a> Execution<'a> {
     #[inline]
     fn enforce_write_limit(&mut self, records_reply: bool) {
         let reply_bytes = if records_reply { self.reply.buffer.len() - self.reply_offset } else { 0 };
-        let byte_count = self.mutations.as_bytes().len() + reply_bytes;
+        let byte_count = self.mutations.count_limited_bytes() + reply_bytes;
         if byte_count > MIN_WRITE_LIMIT_BYTES
             && let Err(error) = check_limit(
                 "write",

@@ -115,6 +115,8 @@ pub struct MutationBuffer {
     /// They are not logged, so a request may have some and no mutation.
     publications: Vec<Publication>,
     pub(crate) publication_bytes: usize,
+    /// The position in `bytes` of the receipt of a pop.
+    pub(crate) receipt_range: Range<usize>,
 }
 
 impl MutationBuffer {
@@ -126,6 +128,7 @@ impl MutationBuffer {
     /// Removes all mutations, and returns their encoding.
     pub fn take_bytes(&mut self) -> Vec<u8> {
         self.last_name = None;
+        self.receipt_range = 0..0;
         std::mem::take(&mut self.bytes)
     }
 
@@ -223,6 +226,12 @@ impl MutationBuffer {
         self.last_name = None;
     }
 
+    /// Returns the size that counts toward the limits of a write. The limit of a pop's reply bounds its receipt instead.
+    #[inline]
+    pub(crate) fn count_limited_bytes(&self) -> usize {
+        self.bytes.len().saturating_sub(self.receipt_range.len())
+    }
+
     /// Returns an offset for `truncate` and `iter_from`.
     #[inline]
     pub(crate) fn mark_offset(&mut self) -> MutationMark {
@@ -233,6 +242,9 @@ impl MutationBuffer {
     #[inline]
     pub(crate) fn truncate(&mut self, offset: MutationMark) {
         self.bytes.truncate(offset.byte_count);
+        if offset.byte_count < self.receipt_range.end {
+            self.receipt_range = 0..0;
+        }
         self.last_name = None;
         while self.publications.len() > offset.publication_count {
             self.publication_bytes -= self.publications.pop().map_or(0, |each| each.get_memory_bytes());

@@ -153,7 +153,9 @@ impl<'a> Context<'a> {
             return fail_with("ERR a request may have only one pop with a receipt");
         }
         let epoch = self.options.pop_epoch;
+        let receipt_offset = self.mutations.as_bytes().len();
         self.put_receipt(&Receipt { version, epoch, key, command: &release.command, expires_at: None });
+        self.mutations.receipt_range = receipt_offset..self.mutations.as_bytes().len();
         Ok(())
     }
 

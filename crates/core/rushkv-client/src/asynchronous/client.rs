@@ -218,6 +218,11 @@ impl Client {
     pub fn get_partition_count(&self) -> Option<u32> {
         self.driver.lock_core().get_partition_count()
     }
+
+    /// Returns the cluster's active feature version, or 0 until a server has reported it.
+    pub fn get_feature_version(&self) -> rushkv_types::FeatureVersion {
+        self.driver.lock_core().get_feature_version()
+    }
 }
 
 /// Returns the source if `request` is a transaction of one blocking pop.

@@ -415,7 +415,7 @@ impl<Token> ClientCore<Token> {
             && links.any(|link| link.has_refused_credentials)
     }
 
-    /// Returns the highest active feature version that a server has reported.
+    /// Returns the active feature version of the cluster, or the lower one while a switchover divides the partitions.
     pub fn get_feature_version(&self) -> FeatureVersion {
         self.feature_version
     }

@@ -159,7 +159,7 @@ impl<Token> ClientCore<Token> {
                 }
                 ServerFrame::Load(load) => self.handle_load(now, server, load),
                 ServerFrame::Pong(wall_time, version) => {
-                    self.feature_version = self.feature_version.max(version);
+                    self.record_feature_version(server, version);
                     let link = &mut self.links[server as usize];
                     link.window.record_pong();
                     if let Some(latency) = link.measure_probe(now) {

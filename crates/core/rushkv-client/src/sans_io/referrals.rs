@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 
 use rushkv_resp::native::Route;
 use rushkv_types::standby::{Location, Referral};
-use rushkv_types::{ClusterId, Duration, Epoch, Instant};
+use rushkv_types::{ClusterId, Duration, Epoch, FeatureVersion, Instant};
 
 use super::calls::CallIndex;
 use super::members::KnownBackups;
@@ -30,6 +30,8 @@ struct StandbyRoute {
 /// It is empty until the first routes arrive.
 #[derive(Default)]
 pub(super) struct Referrals {
+    /// The highest active feature version that a server of each cluster has reported.
+    feature_versions: BTreeMap<ClusterId, FeatureVersion>,
     routes: BTreeMap<(ClusterId, usize), StandbyRoute>,
     /// The cluster of each partition, with the generation and the time of its referral.
     assignments: Vec<(ClusterId, u64, Instant)>,
@@ -49,6 +51,23 @@ impl<Token> ClientCore<Token> {
     pub(super) fn list_used_clusters(&self) -> smallvec::SmallVec<[Option<ClusterId>; 2]> {
         let clusters = self.referrals.partition_counts.keys().copied().map(Some);
         clusters.chain(self.referrals.assignments.is_empty().then_some(None)).collect()
+    }
+
+    /// Records that `sender` has reported `version` as active in its cluster.
+    pub(super) fn record_feature_version(&mut self, sender: ServerIndex, version: FeatureVersion) {
+        if let Some(cluster) = self.links[sender as usize].cluster {
+            let known_version = self.referrals.feature_versions.entry(cluster).or_insert(version);
+            *known_version = version.max(*known_version);
+            self.update_feature_version();
+        }
+    }
+
+    /// Selects the lowest feature version of the clusters in use. The previous one stays until one of them has reported.
+    fn update_feature_version(&mut self) {
+        let Referrals { feature_versions, partition_counts, .. } = &self.referrals;
+        let versions = (feature_versions.iter())
+            .filter(|(cluster, _)| partition_counts.is_empty() || partition_counts.contains_key(cluster));
+        self.feature_version = versions.map(|(_, &version)| version).min().unwrap_or(self.feature_version);
     }
 
     /// Returns the entry for what `sender` reports about a partition, unless the partition uses the cluster of `sender`.
@@ -105,6 +124,7 @@ impl<Token> ClientCore<Token> {
         if let Some(cluster) = self.links[sender as usize].cluster.filter(|_| !self.partitions.is_empty()) {
             self.referrals.assignments = vec![(cluster, 0, Instant::ZERO); self.partitions.len()];
             self.referrals.partition_counts.insert(cluster, self.partitions.len());
+            self.update_feature_version();
         }
     }
 
@@ -164,6 +184,7 @@ impl<Token> ClientCore<Token> {
             self.referrals.partition_counts.remove(&old_cluster);
             self.referrals.routes.retain(|&(cluster, _), _| cluster != old_cluster);
         }
+        self.update_feature_version();
         // The next tick subscribes to the cluster.
         self.next_tick_at = Instant::ZERO;
     }

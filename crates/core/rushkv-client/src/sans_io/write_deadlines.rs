@@ -64,7 +64,10 @@ impl<Token> ClientCore<Token> {
     /// Appends the deadline of the write `index` to the output for `server`.
     #[inline]
     pub(super) fn write_deadline(&mut self, index: CallIndex, server: ServerIndex) {
-        if self.feature_version < FeatureVersion::V2 {
+        // The previous deadline of a connection would apply to a write without one.
+        if self.feature_version < FeatureVersion::V2
+            && self.links[server as usize].clock.latest_write.is_none()
+        {
             return;
         }
         // A pipeline reports a batch as uncertain together with any of its predecessors.

@@ -145,3 +145,14 @@ fn largest_items_become_a_dead_letter() {
     assert!(partition.run_line("RKV.POP {q} WITHRECEIPT BLMPOP 0 1 {q} LEFT COUNT 3").starts_with("*2"));
     partition.check_script(&[(ABANDON, "+DEADLETTER"), ("HLEN {q}:rkv-undelivered", ":3")]);
 }
+
+#[test]
+fn receipt_does_not_count_toward_the_limit_of_a_write() {
+    let mut partition = Partition::default();
+    for index in 0..300 {
+        partition.run_line(&format!("ZADD {{q}} 1 {index}{}", "m".repeat(60_000)));
+    }
+    let reply = partition.run_line("RKV.POP {q} WITHRECEIPT BZMPOP 0 1 {q} MIN COUNT 300");
+    assert!(reply.starts_with("*2"), "{reply:.100}");
+    assert_eq!(count_open_receipts(&mut partition), 1);
+}

@@ -11,6 +11,9 @@ use rushkv_types::{Duration, Instant};
 use crate::frontend::connection::Identity;
 use crate::{DEFAULT_USER_NAME, User};
 
+/// The upper bound of [`UserAccount::prepaid_confirmation_count`], which pops without items also increase.
+const MAX_PREPAID_CONFIRMATION_COUNT: u32 = 10_000;
+
 /// The totals of one command.
 #[derive(Clone, Copy, Default)]
 struct CommandUsage {
@@ -26,6 +29,8 @@ pub(crate) struct UserAccount {
     pub name: String,
     /// The limiters of the commands and of the bytes, if the user has any limit.
     limiters: Option<[RateLimiter; 2]>,
+    /// The number of confirmations that the limit of commands does not count, because it has counted their pops.
+    prepaid_confirmation_count: u32,
     /// The time from which both permit further work.
     pub ready_at: Instant,
     /// The connections that wait for `ready_at`, in their order.
@@ -77,7 +82,26 @@ impl UserAccount {
             (usage.call_count, usage.nanoseconds) = (usage.call_count + 1, usage.nanoseconds + nanoseconds);
         }
         self.input_bytes += byte_count as u64;
-        self.charge_limiters(commands.len(), byte_count, now);
+        if self.is_rate_limited() {
+            let command_count = self.count_charged_commands(commands);
+            self.charge_limiters(command_count, byte_count, now);
+        }
+    }
+
+    /// Returns how many of `commands` count toward the limit. A pop and the confirmation of its receipt count as one.
+    fn count_charged_commands(&mut self, commands: &[Command<'_>]) -> usize {
+        let prepaid_count = &mut self.prepaid_confirmation_count;
+        match commands {
+            [command] if command.requests_receipt() => {
+                *prepaid_count = (*prepaid_count + 1).min(MAX_PREPAID_CONFIRMATION_COUNT)
+            }
+            [command] if *prepaid_count > 0 && command.changes_only_receipt() => {
+                *prepaid_count -= 1;
+                return 0;
+            }
+            _ => {}
+        }
+        commands.len()
     }
 
     pub(crate) fn record_shed_command(&mut self, spec: &CommandSpec) {
@@ -197,5 +221,23 @@ impl UserAccounts {
                 }
             });
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rushkv_commands::resolve_command;
+
+    use super::*;
+
+    #[test]
+    fn pop_and_its_confirmation_count_as_one_command() {
+        let (pop, confirmation) = ("RKV.POP queue WITHRECEIPT BLPOP queue 0", "RKV.CONFIRM queue 2");
+        let mut account = UserAccount::default();
+        let charged_counts = [confirmation, pop, "GET key", confirmation, confirmation].map(|line| {
+            let arguments: Vec<_> = line.split(' ').map(str::as_bytes).collect();
+            account.count_charged_commands(&[resolve_command(&arguments).unwrap()])
+        });
+        assert_eq!(charged_counts, [1, 1, 1, 0, 1]);
     }
 }

@@ -80,6 +80,24 @@ impl Driver {
         Ok(Self { clients, partitions, partition_count, origin })
     }
 
+    /// Fails if the second side has a lower feature version than the first, whose records and clients it could not serve.
+    pub async fn check_feature_versions(&self) -> anyhow::Result<()> {
+        let [Some(active), Some(standby)] = &self.clients else { return Ok(()) };
+        let started_at = tokio::time::Instant::now();
+        // A server that has just started can report an outdated version.
+        while standby.get_feature_version() < active.get_feature_version() {
+            ensure!(
+                started_at.elapsed() < CALL_TIMEOUT,
+                "the cluster at --standby has feature version {}, and the one at --address has {}; nothing was changed; \
+                 upgrade the standby, and run `rushkv admin upgrade finalize` on it",
+                standby.get_feature_version(),
+                active.get_feature_version()
+            );
+            sleep(ROUTE_POLL_INTERVAL).await;
+        }
+        Ok(())
+    }
+
     fn read_clock(&self) -> Instant {
         Instant::ZERO + self.origin.elapsed()
     }

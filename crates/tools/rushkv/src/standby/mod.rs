@@ -108,6 +108,9 @@ async fn run_command(arguments: &StandbyArguments) -> anyhow::Result<()> {
         create_config(standby_addresses, standby_credentials.as_deref().or(credentials.as_deref()))?;
     let requires_all = !matches!(command, StandbyCommand::Replicate { .. } | StandbyCommand::Status { .. });
     let driver = Driver::connect([config.clone(), Some(standby_config)], partitions, requires_all).await?;
+    if matches!(command, StandbyCommand::Attach { .. } | StandbyCommand::Switch) {
+        driver.check_feature_versions().await?;
+    }
     match *command {
         StandbyCommand::Attach { replace, accept_data_loss } => {
             let replacement = match (replace, accept_data_loss) {

@@ -1,0 +1,73 @@
+"""Popped items that are lost, doubled or needlessly stored as dead letters."""
+
+import contextlib
+import socket
+import struct
+import tempfile
+import time
+import unittest
+from datetime import UTC, datetime
+from pathlib import Path
+
+from connection import Connection
+from dev_cluster import DevCluster, wait_until
+from known_issue import known_issue
+from undelivered_pops import LARGE_ITEM, QUEUE, abort_pop, count_copies, start_pop
+
+# A busy machine causes no failover.
+SERVER_OPTIONS = [f"--server-option={bound}-eviction-timeout=2000" for bound in ("min", "max")]
+
+
+class PopReceiptTest(unittest.TestCase):
+    def setUp(self) -> None:
+        self.directory = Path(self.enterContext(tempfile.TemporaryDirectory(prefix="rushkv-")))
+
+    def start_cluster(self, *options: str) -> tuple[DevCluster, Connection]:
+        """Returns a cluster and a connection to its proxy."""
+        cluster = self.enterContext(DevCluster(3, 1, [*SERVER_OPTIONS, *options]))
+        cluster.wait_until_healthy()
+        address = self.enterContext(cluster.run_proxy("--reply-timeout=15000")).address
+        return cluster, self.enterContext(contextlib.closing(Connection(address)))
+
+    @known_issue("0 != 1 : the item is lost")
+    def test_backup_has_the_item_of_an_undelivered_pop(self) -> None:
+        (source, connection), (target, target_connection) = self.start_cluster(), self.start_cluster()
+        self.assertEqual(connection.execute_command("RPUSH", QUEUE, LARGE_ITEM), 1)
+        abort_pop(start_pop(source.fetch_primary("queue").address))
+        source.run_admin("backup", self.directory / "backup")
+        target.run_admin("restore", self.directory / "backup")
+        self.assertEqual(count_copies(target_connection), 1, "the item is lost")
+
+    @known_issue("2 != 1 : the item is doubled")
+    def test_restore_in_place_cancels_the_receipt_of_an_empty_queue(self) -> None:
+        cluster, connection = self.start_cluster(f"--server-option=archive={self.directory}")
+        wait_until(
+            lambda: cluster.try_admin("archive", "enable", "--interval=1s").returncode == 0,
+            "an enabled archive",
+        )
+        wait_until(lambda: list(self.directory.rglob("snapshots/*")), "the first snapshot")
+        self.assertEqual(connection.execute_command("RPUSH", QUEUE, LARGE_ITEM), 1)
+        time.sleep(2)
+        restored_time = datetime.now(UTC).strftime("%Y-%m-%dT%H:%M:%SZ")
+        restore = [
+            "archive",
+            "restore",
+            f"--archive={self.directory}",
+            f"--time={restored_time}",
+            "--hash-key=queue",
+        ]
+        wait_until(lambda: cluster.try_admin(*restore).returncode == 0, "a restorable time")
+        abort_pop(start_pop(cluster.fetch_primary("queue").address))
+        cluster.run_admin(*restore, "--apply")
+        self.assertEqual(count_copies(connection), 1, "the item is doubled")
+
+    @known_issue("delivered items are dead letters")
+    def test_client_that_resets_its_connection_after_the_reply_leaves_no_dead_letter(self) -> None:
+        cluster, connection = self.start_cluster()
+        address = cluster.fetch_primary("queue").address
+        for _ in range(10):
+            with contextlib.closing(Connection(address)) as consumer:
+                consumer.socket.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+                self.assertEqual(consumer.execute_command("RPUSH", QUEUE, "item"), 1)
+                self.assertIsInstance(consumer.execute_command("BLPOP", QUEUE, 0), list)
+        self.assertEqual(count_copies(connection), 0, "delivered items are dead letters")
