@@ -15,4 +15,5 @@
   `slow_downloads_leave_room_for_smaller_replies_and_jobs`. `stalled_large_requests_are_closed_when_another_one_waits` sends 2 MiB, because 1 MiB no longer waits.
 - **Cost:** the limit is softer. Requests can fill all of it, beside the replies, the reserve, and one more read of each partial request. Beyond it, a client that advances is no longer closed.
 - **What remains** (computed for 128 MiB): slow transfers that hold half of the limit still delay others of more than about 1.2 MB. About 1,800 of those waiting
-  fill the limit with their first reads, and then no new request is read. Smaller reads in the driver would raise that number.
+  fill the limit with their first reads, and then no new request is read (measured: 1,000 pass, 2,500 do not). Smaller reads in the driver would raise that number.
+  `known_issue_thousands_of_waiting_large_requests_pause_small_ones` shows it.

@@ -143,6 +143,12 @@ impl ClientMemory {
         self.admission_queue.remove(index)
     }
 
+    /// Returns `true` once all but the replies take the whole limit, until they take 7/8. Each connection could otherwise add a read.
+    fn needs_input_pause(&self) -> bool {
+        let max_eighths = if self.is_input_paused { 7 } else { 8 };
+        self.total.replace_charge(self.reply_bytes, 0).get_spare_bytes(max_eighths, 8) == 0
+    }
+
     /// Returns whether `connection` must not be read until memory is freed.
     #[inline]
     pub(crate) fn must_pause_input(&self, connection: &Connection) -> bool {
@@ -326,13 +332,10 @@ impl Clients {
             || has_waiting_replies && memory.find_reply_limit(0).is_some()
     }
 
-    /// Stops reading once all but the replies take the whole limit, until they take 7/8. Each connection could otherwise add a read.
+    /// Applies a change of [`ClientMemory::needs_input_pause`] to all connections.
     fn update_input_pause(&mut self, host: &mut dyn Host, now: Instant) {
-        let memory = &mut self.memory;
-        let max_eighths = if memory.is_input_paused { 7 } else { 8 };
-        let is_input_paused =
-            memory.total.replace_charge(memory.reply_bytes, 0).get_spare_bytes(max_eighths, 8) == 0;
-        if is_input_paused != std::mem::replace(&mut memory.is_input_paused, is_input_paused) {
+        let is_input_paused = self.memory.needs_input_pause();
+        if is_input_paused != std::mem::replace(&mut self.memory.is_input_paused, is_input_paused) {
             let mut ids: Vec<_> = self.iter_connections().map(|(id, _)| id).collect();
             ids.sort_unstable();
             ids.into_iter().for_each(|id| self.apply_input_limits(host, id, now));
@@ -414,5 +417,16 @@ mod tests {
         assert!(!memory.total.is_exceeded() && memory.pop_admitted_request().is_none());
         memory.admission_queue.push_back(WaitingRequest { id: 2, byte_count: 50_000, is_native: false });
         assert_eq!(memory.pop_admitted_request().map(|request| request.id), Some(2));
+    }
+
+    #[test]
+    #[should_panic(expected = "new requests are not read")]
+    fn known_issue_thousands_of_waiting_large_requests_pause_small_ones() {
+        let mut memory = ClientMemory::new(128 << 20);
+        let slow_uploads = Charge { total_bytes: 64 << 20, request_bytes: 64 << 20, reply_bytes: 0 };
+        let first_reads = Charge { total_bytes: 2_500 * CLIENT_READ_BYTES, ..Charge::default() };
+        memory.replace_charge(Charge::default(), slow_uploads);
+        memory.replace_charge(Charge::default(), first_reads);
+        assert!(!memory.needs_input_pause(), "new requests are not read");
     }
 }
