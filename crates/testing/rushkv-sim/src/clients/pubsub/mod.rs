@@ -332,9 +332,7 @@ impl PubSubLoad {
             self.hub.take_output(self.hub_subscriber.0, Protocol::Resp2, usize::MAX, &mut output);
         }
         while let Some(push) = take_reply(&mut output.0)? {
-            if push.as_error().is_none() {
-                self.oracle.check_push(&mut self.hub_subscriber.1, &push)?;
-            }
+            self.oracle.check_push(&mut self.hub_subscriber.1, &push)?;
         }
         if self.hub.pop_evicted().is_some() {
             self.hub_eviction_count += 1;
@@ -434,10 +432,14 @@ impl Simulation {
         })
     }
 
-    /// Checks that delivery has resumed, and closes all connections.
+    /// Checks that delivery has resumed and that the hub has never evicted its subscriber, and closes all connections.
     pub fn finish_pubsub(&mut self) -> Result<(), Violation> {
         self.set_publishers_paused(false);
         self.wait_for_messages(usize::MAX)?;
+        if let eviction_count @ 1.. = self.get_hub_eviction_count() {
+            let message = format!("the hub has evicted its subscriber {eviction_count} times, expected 0");
+            return Err(create_violation(ViolationKind::Availability, message));
+        }
         if let Some(load) = self.pubsub.take() {
             let hub_connections = load.hub_links.values().map(|link| link.0);
             let connections = load.stock_connections.into_keys().chain(hub_connections);
