@@ -5,3 +5,5 @@
 - **Fix:** the run also holds a lease, and starts no write more than 2 s after a renewal. A new run waits longer than that before it checks that the cluster is empty.
 - **Test:** `restore_stops_when_the_cluster_is_flushed`.
 - **Cost:** 2.5 s per restore.
+- **A regression of the first fix,** found by a second tester (a model): the lease had a TTL, so an outage of 13 s failed a restore that cannot be resumed. Here the lease only detects a flush.
+  It now has no TTL, and the run waits 60 s for its check. Test: `restore_continues_after_an_outage_of_all_servers`.

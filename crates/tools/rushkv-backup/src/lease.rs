@@ -1,4 +1,4 @@
-//! A key with a TTL, which shows other restores that this process may still write.
+//! A key that shows other restores that this process may still write, and this process that the cluster has been flushed.
 
 use std::pin::pin;
 use std::sync::{Arc, Mutex};
@@ -9,6 +9,7 @@ use anyhow::{Context, anyhow, bail};
 use rushkv_cli_support::admin_client::AdminClient;
 use rushkv_client::{Client, draw_client_seed};
 
+use super::create::RETRY_TIMEOUT;
 use super::restore::execute_command;
 
 const KEY_PREFIX: &str = "{rushkv:restore-progress}:lease:";
@@ -29,9 +30,19 @@ fn read_clocks() -> ClockReadings {
     (Instant::now(), SystemTime::now())
 }
 
+/// Whether the key of a [`Lease`] has a TTL.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Expiry {
+    /// Another restore can take over, so the holder fails after [`VALIDITY`] without a renewal.
+    AfterTtl,
+    /// Only a deletion ends it. A renewal checks that the key exists, and the holder waits for one for [`RETRY_TIMEOUT`].
+    Never,
+}
+
 /// A thread renews the lease until this is dropped. A lease that has expired, or has been deleted, is never renewed.
 pub(super) struct Lease {
     pub id: u64,
+    expiry: Expiry,
     /// When the last successful renewal was sent. It is absent once the key is gone.
     renewed_at: Arc<Mutex<Option<ClockReadings>>>,
 }
@@ -41,20 +52,25 @@ fn format_key(id: u64) -> String {
 }
 
 impl Lease {
-    pub async fn create(client: &AdminClient) -> anyhow::Result<Self> {
-        let lease = Self { id: draw_client_seed(), renewed_at: Arc::new(Mutex::new(Some(read_clocks()))) };
+    pub async fn create(client: &AdminClient, expiry: Expiry) -> anyhow::Result<Self> {
+        let lease = Self { id: draw_client_seed(), expiry, renewed_at: Arc::new(Mutex::new(Some(read_clocks()))) };
         let (key, config, shared_time) =
             (lease.get_key(), client.get_config().clone(), Arc::downgrade(&lease.renewed_at));
-        execute_command(client, &["SET", &key, "", "PX", TTL_MS])
+        let ttl_arguments: &[&str] = if expiry == Expiry::AfterTtl { &["PX", TTL_MS] } else { &[] };
+        execute_command(client, &[&["SET", &key, ""], ttl_arguments].concat())
             .await
             .with_context(|| format!("cannot create {key}"))?;
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         std::thread::spawn(move || {
             runtime.block_on(async {
                 let client = Client::new(config);
+                let renewal: &[&str] = match expiry {
+                    Expiry::AfterTtl => &["PEXPIRE", &key, TTL_MS],
+                    Expiry::Never => &["EXISTS", &key],
+                };
                 while shared_time.strong_count() > 0 {
                     let (sent_at, result) =
-                        (read_clocks(), client.execute_command(&["PEXPIRE", &key, TTL_MS]).await);
+                        (read_clocks(), client.execute_command(renewal).await);
                     if let Ok(response) = result
                         && let Some(renewed_at) = shared_time.upgrade()
                     {
@@ -81,8 +97,12 @@ impl Lease {
                 return false;
             };
             let age = instant.elapsed().max(wall_time.elapsed().unwrap_or_default());
-            if age < MAX_RENEWAL_AGE || age >= VALIDITY || instant >= started_at {
-                return age < VALIDITY;
+            let is_timed_out = match self.expiry {
+                Expiry::AfterTtl => age >= VALIDITY,
+                Expiry::Never => started_at.elapsed() >= RETRY_TIMEOUT,
+            };
+            if age < MAX_RENEWAL_AGE || is_timed_out || instant >= started_at {
+                return !is_timed_out;
             }
             std::thread::sleep(POLL_INTERVAL / 10);
         }
@@ -100,7 +120,7 @@ impl Lease {
             match self.wait_for_renewal().then(|| writes.as_mut().poll(context)) {
                 Some(poll) if self.wait_for_renewal() => poll,
                 _ => Poll::Ready(Err(anyhow!(
-                    "{} has been deleted, or not renewed for {VALIDITY:?}, so another restore may have started",
+                    "{} has been deleted, or the cluster has not confirmed it in time, so another restore may have started",
                     self.get_key()
                 ))),
             }

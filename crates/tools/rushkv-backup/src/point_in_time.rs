@@ -23,7 +23,7 @@ use super::TransferLimits;
 use super::archive::{Archive, ArchiveOptions};
 use super::create::RETRY_TIMEOUT;
 use super::format::{create_parser, parse_command};
-use super::lease::Lease;
+use super::lease::{Expiry, Lease};
 use super::rebuilder::{History, OpenEngine, Rebuilder};
 use super::restore::{Batch, SourceHistory, advance_versions};
 use super::restore_runs::{FixedResult, PROGRESS_KEY, RUNS_KEY, Run, is_reserved_key};
@@ -262,7 +262,7 @@ impl Restore<'_> {
         policy: Option<ArchivePolicy>,
     ) -> anyhow::Result<(Work, Vec<KeyTotals>)> {
         let store = &self.source.archive.store;
-        let lease = Lease::create(&self.client).await.context("nothing was restored")?;
+        let lease = Lease::create(&self.client, Expiry::AfterTtl).await.context("nothing was restored")?;
         let work = match self.prepare_run(run, &lease).await {
             Ok(work) => work,
             Err(error) => {

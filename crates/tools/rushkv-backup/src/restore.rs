@@ -14,7 +14,7 @@ use tokio::task::JoinSet;
 
 use super::create::{RETRY_TIMEOUT, is_rejected_by_earlier_release};
 use super::format::{Manifest, visit_commands};
-use super::lease::{Lease, MAX_RENEWAL_AGE};
+use super::lease::{Expiry, Lease, MAX_RENEWAL_AGE};
 use super::replay::{CommandAdapter, is_error_harmless};
 use super::target_checks::check_partitions;
 use super::workers::Workers;
@@ -162,7 +162,7 @@ async fn lock_empty_cluster(client: &AdminClient) -> anyhow::Result<Lease> {
         reply.as_bytes() == Some(b"OK"),
         "the cluster is not empty: another restore has created the key {LOCK_KEY}; nothing was restored"
     );
-    let lease = Lease::create(client).await.context("nothing was restored")?;
+    let lease = Lease::create(client, Expiry::Never).await.context("nothing was restored")?;
     // An earlier restore whose keys a `FLUSHALL` has just deleted may write for this long.
     tokio::time::sleep(MAX_RENEWAL_AGE + MAX_RENEWAL_AGE / 4).await;
     let result = require_empty_cluster(client, 2).await;

@@ -551,6 +551,30 @@ fn restore_refuses_a_full_disk_and_a_partition_time_in_the_future() {
 }
 
 #[test]
+fn restore_continues_after_an_outage_of_all_servers() {
+    let (database, directory) = (Database::start(3, 1), tempfile::tempdir().unwrap());
+    let item = "v".repeat(64 << 10);
+    (0..20).for_each(|_| _ = database.execute_command(&["RPUSH", "list", &item]));
+    database.run_admin("backup", directory.path()).unwrap();
+    database.execute_command(&["DEL", "list"]);
+    let mut command = database.cluster.create_tool_command("admin");
+    command.args(["restore", "--max-rate=256KiB"]).arg(directory.path());
+    let mut process = Process(command.spawn().unwrap());
+    let check_list = || {
+        ensure!(database.execute_command(&["EXISTS", "list"]) == Reply::Integer(1), "the list is absent");
+        Ok(())
+    };
+    wait_until(TIMEOUT, check_list).unwrap();
+    let names = ["server-0", "server-1", "server-2"];
+    names.iter().for_each(|name| database.cluster.freeze_node(name).unwrap());
+    // This exceeds the TTL of the lease of a restore from the archive.
+    std::thread::sleep(std::time::Duration::from_secs(16));
+    names.iter().for_each(|name| database.cluster.resume_node(name).unwrap());
+    assert!(process.0.wait().unwrap().success());
+    assert_eq!(database.execute_command(&["LLEN", "list"]), Reply::Integer(20));
+}
+
+#[test]
 fn restore_stops_when_the_cluster_is_flushed() {
     let (database, directory) = (Database::start(3, 1), tempfile::tempdir().unwrap());
     let item = "v".repeat(64 << 10);
