@@ -9,3 +9,16 @@
 - **Test:** `writes_that_a_step_of_all_clocks_misdates_are_not_restorable`.
 - **Cost:** after a boot that was two hours ahead, the next two hours are not restorable by time.
 - **Remains:** a primary that fails before its next upload loses what it has noticed about a doubt. The tools of 0.4.0 ignore exclusions.
+
+
+## The first fix excluded the wrong periods
+
+- **Found by** a second tester (a model). All clocks were a day ahead for 5 s, and the next 24 hours were not restorable, although their writes had correct times. After a step back by 20 s,
+  a restore to 4 s *before* the step had the deletions of the step, and exited 0.
+- **Cause:** the primary took its own, stepped clock for the true time. A write to an idle partition has exactly that time, so nothing was excluded.
+- **Fix:** the true time is the one on which the clocks last agreed, and a write excludes the period between that and its own. Only when the cluster accepts the step does the period grow by
+  its size, and that is stored before the next progress mark. A write whose time precedes a mark of its primary excludes the period between them.
+- **Tests:** `step_of_all_clocks_that_is_undone_excludes_only_the_times_around_its_writes`. The earlier test required that the *reading* of a clock whose forward step is undone be refused,
+  which is the first symptom. It now requires that for steps that stay and for a backward one, and for the whole period between both readings.
+- **Cost:** during a backward step, a write has the time of its predecessor, so the time since that is not restorable. Rewriting the times in the upload would avoid it, but not across a failover.
+- **Remains:** a primary that fails during a forward step which then stays leaves the extension to its successor, which knows only its own part of the doubt.

@@ -53,7 +53,8 @@ fn format_key(id: u64) -> String {
 
 impl Lease {
     pub async fn create(client: &AdminClient, expiry: Expiry) -> anyhow::Result<Self> {
-        let lease = Self { id: draw_client_seed(), expiry, renewed_at: Arc::new(Mutex::new(Some(read_clocks()))) };
+        let lease =
+            Self { id: draw_client_seed(), expiry, renewed_at: Arc::new(Mutex::new(Some(read_clocks()))) };
         let (key, config, shared_time) =
             (lease.get_key(), client.get_config().clone(), Arc::downgrade(&lease.renewed_at));
         let ttl_arguments: &[&str] = if expiry == Expiry::AfterTtl { &["PX", TTL_MS] } else { &[] };
@@ -69,8 +70,7 @@ impl Lease {
                     Expiry::Never => &["EXISTS", &key],
                 };
                 while shared_time.strong_count() > 0 {
-                    let (sent_at, result) =
-                        (read_clocks(), client.execute_command(renewal).await);
+                    let (sent_at, result) = (read_clocks(), client.execute_command(renewal).await);
                     if let Ok(response) = result
                         && let Some(renewed_at) = shared_time.upgrade()
                     {

@@ -68,6 +68,8 @@ struct Round {
     time: WallTime,
     /// The version to upload, once the primary is confirmed.
     target_version: Option<Version>,
+    /// An exclusion was pending at `time`, and the store does not have it yet.
+    needs_exclusion: bool,
 }
 
 /// The generation that a primary continues.
@@ -113,6 +115,7 @@ pub(crate) struct ArchiveCompletion(Outcome);
 
 enum Outcome {
     Listed(Owner, ArchiveResult<PartitionListing>),
+    ExclusionUploaded(Owner, ArchiveResult<Exclusion>),
     /// Has the exclusion that was stored before the log object.
     LogUploaded(Owner, Option<Exclusion>, ArchiveResult<Result<LogName, LogGap>>),
     SnapshotOpened(Owner, ReplicaId, StorageResult<(SnapshotId, WallTime)>),
@@ -484,6 +487,7 @@ impl Archiver {
                 // A later write can have the same time.
                 time: scope.get_earliest_time().min(max_time).saturating_sub(1),
                 target_version: None,
+                needs_exclusion: archive.write_times.pending.is_some(),
             }
         });
         if round.target_version.is_none() && scope.replicator.confirm_primary(partition, round.arrival) {
@@ -495,6 +499,16 @@ impl Archiver {
             // The listing precedes the confirmation, so no successor has written it.
             LogProgress::Ahead | LogProgress::Diverged => {
                 self.handle_gap(scope, partition, &LogGap::Diverged)
+            }
+            _ if round.needs_exclusion => {
+                let exclusion = archive.write_times.pending.expect("only its upload ends an exclusion");
+                (archive.has_job, self.job_count) = (true, self.job_count + 1);
+                scope.submit_job(JobLane::Archive, move |_| {
+                    Outcome::ExclusionUploaded(
+                        owner,
+                        exclusion.upload_object(&*store, directory).map(|()| exclusion),
+                    )
+                });
             }
             _ if cursor.entry.version < target_version => {
                 let log = scope.replicator.open_retained_log(partition, Some(cursor));
@@ -511,6 +525,7 @@ impl Archiver {
                 });
             }
             _ => {
+                archive.write_times.record_mark(round.time);
                 self.progress.record_mark(partition, generation, round.time, cursor.entry.version);
                 (self.has_new_progress, upload.is_verified) = (true, true);
                 if upload.snapshot.is_some() && self.health.is_shared {
@@ -718,6 +733,13 @@ impl Archiver {
             Outcome::Listed(owner, result) => {
                 if let Some((_, listing)) = self.finish_round_job(scope, owner, result) {
                     self.adopt_listing(scope, owner.partition, &listing)
+                }
+            }
+            Outcome::ExclusionUploaded(owner, result) => {
+                if let Some((archive, exclusion)) = self.finish_round_job(scope, owner, result) {
+                    archive.round.iter_mut().for_each(|round| round.needs_exclusion = false);
+                    archive.write_times.record_upload(exclusion);
+                    self.report_gap(scope, owner.partition, &exclusion.cause);
                 }
             }
             Outcome::LogUploaded(owner, exclusion, result) => {

@@ -1,6 +1,6 @@
 //! An archive whose store fails or loses objects.
 
-use rushkv_archive::{KeySelection, ObjectStore};
+use rushkv_archive::{KeySelection, ObjectStore, TimeRange, intersect_ranges};
 use rushkv_types::PartitionId;
 use rushkv_types::retention::ArchivePolicy;
 use rushkv_types::storage::DiskSpace;
@@ -94,32 +94,60 @@ fn new_primary_continues_the_live_generation_instead_of_an_abandoned_later_one()
     });
 }
 
+/// Shifts all clocks by `shift_ms` after 25 s without a write, and writes a key 3 s later. The step is undone after
+/// `duration_ms`, if given. Returns the restorable times, and the time of the write by the clocks before the step.
+fn write_during_clock_step(
+    script: &mut Script,
+    shift_ms: i64,
+    duration_ms: Option<u64>,
+) -> (Vec<TimeRange>, u64) {
+    // The injector permits no fault of all clocks.
+    let shift_clocks = |script: &mut Script, shift_ms| {
+        script.simulation.world.clocks.iter_mut().for_each(|clock| clock.wall_offset_ms += shift_ms)
+    };
+    script.execute_command("SET {s}:key first");
+    script.run_for(25_000);
+    let (world, primary) = (&script.simulation.world, script.get_primary());
+    let time = world.clocks[primary].read_wall(world.now) + 3_000;
+    shift_clocks(script, shift_ms);
+    script.run_for(3_000);
+    script.execute_command("SET {s}:key second");
+    if let Some(duration_ms) = duration_ms {
+        script.run_for(duration_ms - 3_000);
+        shift_clocks(script, -shift_ms);
+    }
+    script.run_for(50_000);
+    assert!(is_restorable(script));
+    assert!(fetch_archive_warnings(script).iter().any(|text| text.contains("has had a gap")));
+    let (progress, listing) = script.simulation.read_archive(PartitionId::FIRST).unwrap();
+    (listing.list_ranges(&progress), time)
+}
+
 #[test]
 fn writes_that_a_step_of_all_clocks_misdates_are_not_restorable() {
-    for shift_ms in [20_000, -20_000] {
+    for (shift_ms, duration_ms) in [(20_000, None), (-20_000, None), (-20_000, Some(6_000))] {
         run_archive_script(|script| {
-            // The injector permits no fault of all clocks.
-            let shift_clocks = |script: &mut Script, shift_ms| {
-                script.simulation.world.clocks.iter_mut().for_each(|clock| clock.wall_offset_ms += shift_ms)
-            };
-            script.run_for(25_000);
-            script.execute_command("SET {s}:key first");
-            shift_clocks(script, shift_ms);
-            script.run_for(3_000);
-            let (world, primary) = (&script.simulation.world, script.get_primary());
-            let time = world.clocks[primary].read_wall(world.now);
-            script.execute_command("SET {s}:key second");
-            script.run_for(3_000);
-            shift_clocks(script, -shift_ms);
-            script.run_for(30_000);
-            let (progress, listing) = script.simulation.read_archive(PartitionId::FIRST).unwrap();
-            let ranges = listing.list_ranges(&progress);
+            let (ranges, time) = write_during_clock_step(script, shift_ms, duration_ms);
+            let stepped_time = time.saturating_add_signed(shift_ms);
+            let misdated_times = time.min(stepped_time)..=time.max(stepped_time);
             assert!(
-                ranges.len() == 2 && ranges.iter().all(|range| !range.contains(&time)),
-                "{time} {ranges:?}"
+                ranges.len() == 2
+                    && intersect_ranges(&ranges, std::slice::from_ref(&misdated_times)).is_empty(),
+                "{misdated_times:?} {ranges:?}"
             );
-            assert!(is_restorable(script));
-            assert!(fetch_archive_warnings(script).iter().any(|text| text.contains("has had a gap")));
+        });
+    }
+}
+
+#[test]
+fn step_of_all_clocks_that_is_undone_excludes_only_the_times_around_its_writes() {
+    // After a backward step, the write has the time of its predecessor.
+    for (shift_ms, max_gap_ms) in [(600_000, 3_000), (-600_000, 31_000)] {
+        run_archive_script(|script| {
+            let (ranges, time) = write_during_clock_step(script, shift_ms, Some(6_000));
+            let [before, after] = &ranges[..] else { panic!("{ranges:?}") };
+            assert!(*before.end() < time && time < *after.start(), "{time} {ranges:?}");
+            assert!(after.start() - before.end() < max_gap_ms, "{ranges:?}");
         });
     }
 }
