@@ -8,3 +8,12 @@
   2,048 entries and objects per interval.
 - **Test:** `feed_and_archive_of_a_standby_have_each_write_of_a_copied_batch`. It used to wait for a standby's archive to advance without an agent, which was this bug.
 - **Cost:** with an agent of 0.4.0, the archive of an idle partition of a standby does not advance.
+
+## The exclusion of a seeding lasted until its upload
+
+- **Found by** a second tester (a model). With the store down during a seeding, a time 5 s after its end was refused.
+- **Cause:** the exclusion ended at the time of the upload, because the entries of a seeding have no usable time.
+- **Fix:** the primary of a standby samples its commit version with its clock. The exclusion ends at the sample of the entry that completes the copy.
+- **Test:** `version_keeps_the_time_of_its_commit_until_its_upload`.
+- **Remains:** the samples are in memory, so after a failover during the outage the exclusion lasts until the promotion.
+- The same tester judged two tests weaker than necessary. The standby test now allows one gap, whose end must not move, and so does `recovery_audit.py` from before its first switchover.

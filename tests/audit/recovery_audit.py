@@ -207,19 +207,24 @@ class RecoveryAudit:
         options = [f"--{each}" for each in self.archive_options]
         return cluster.run_admin("archive", *arguments, *options).strip()
 
-    def wait_for_archive(self, cluster: DevCluster, seeding_count: int = 0) -> None:
-        """Waits until the archive covers the present, and all short TTLs have expired. Each seeding is a gap."""
+    def wait_for_archive(self, cluster: DevCluster, seeding_count: int = 0) -> int:
+        """Waits until the archive covers the present, and all short TTLs have expired. Each seeding is a gap.
+
+        Returns the start of the last restorable range, in milliseconds.
+        """
         end_ms = 1000 * (get_time() + MAX_SHORT_TTL_SECONDS + 0.1)
+        ranges: list[list[int]] = []
 
         def is_covered() -> bool:
             result = cluster.try_admin(
                 "archive", "status", "--json", *(f"--{each}" for each in self.archive_options)
             )
-            ranges = json.loads(result.stdout)["ranges"] if result.stdout else []
+            ranges[:] = json.loads(result.stdout)["ranges"] if result.stdout else []
             assert len(ranges) <= 1 + seeding_count, f"the archive has a gap: {ranges}"
             return bool(ranges and ranges[-1][1] > end_ms)
 
         wait_until(is_covered, "a complete archive")
+        return ranges[-1][0]
 
     def restore_keys(self, cluster: DevCluster, restore_time: float, *options: str) -> None:
         text = datetime.datetime.fromtimestamp(restore_time, datetime.UTC).isoformat(timespec="milliseconds")
@@ -333,13 +338,17 @@ class RecoveryAudit:
         steps = self.list_writers(proxy.address) + [(client, send_request) for client in clients]
         with self.run_background_load(clusters[0]), run_clients(steps):
             time.sleep(3)
+            with run_process(build_standby_command(clusters, "replicate", 0)):
+                wait_until(lambda: try_standby_command(clusters, "status", 0), "a following standby")
+                range_start = self.wait_for_archive(clusters[1], seeding_count=1)
             self.switch_repeatedly(clusters)
             restore_time = get_time()
             time.sleep(1)
         recorder.read_final_logs(proxy.address)
         print_event(str(Counter((each.client, each.outcome) for each in recorder.history.operations)))
         yield from checker.check_history(recorder.history)
-        self.wait_for_archive(clusters[1], seeding_count=1)
+        last_range_start = self.wait_for_archive(clusters[1], seeding_count=1)
+        assert last_range_start <= range_start, f"the archive has a gap before {last_range_start}"
         yield from self.check_states(proxy.address, dict.fromkeys(HASH_KEYS, get_time()))
         yield from consumer.check_events(self.history, has_been_standby=True)
         self.restore_keys(clusters[self.arguments.fault_count % 2], restore_time)

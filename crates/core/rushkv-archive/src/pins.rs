@@ -3,6 +3,8 @@
 //! A pin is an empty object, whose name has its expiry. It is beside the progress objects, because the servers own that
 //! directory, and could not read one that another account has created.
 
+use std::collections::BTreeSet;
+
 use rushkv_types::{ClusterId, WallTime};
 
 use crate::progress::DIRECTORY;
@@ -16,16 +18,20 @@ const PIN_DURATION_MS: u64 = 7 * 86_400_000;
 pub struct Pin {
     /// The source cluster.
     pub cluster: ClusterId,
+    /// The cluster whose keys the restore replaces.
+    pub target: ClusterId,
     /// Equal for the runs that continue each other.
     pub restore_id: u64,
 }
 
-/// Returns the full name, the restore id and the expiry of each pin of `cluster`.
-fn list_pins(store: &dyn ObjectStore, cluster: ClusterId) -> ArchiveResult<Vec<(String, u64, WallTime)>> {
+/// Returns the full name, the value and the expiry of each pin of `cluster`.
+fn list_pins(store: &dyn ObjectStore, cluster: ClusterId) -> ArchiveResult<Vec<(String, Pin, WallTime)>> {
     let prefix = format!("pin.{cluster}.");
     let parse_name = |(name, _): (String, u64)| {
-        let (restore_id, expiry) = name.strip_prefix(&prefix)?.split_once('.')?;
-        Some((format!("{DIRECTORY}/{name}"), restore_id.parse().ok()?, expiry.parse().ok()?))
+        let (target, rest) = name.strip_prefix(&prefix)?.split_once('.')?;
+        let (restore_id, expiry) = rest.split_once('.')?;
+        let pin = Pin { cluster, target: target.parse().ok()?, restore_id: restore_id.parse().ok()? };
+        Some((format!("{DIRECTORY}/{name}"), pin, expiry.parse().ok()?))
     };
     Ok(store.list_objects(DIRECTORY, "")?.into_iter().filter_map(parse_name).collect())
 }
@@ -33,13 +39,25 @@ fn list_pins(store: &dyn ObjectStore, cluster: ClusterId) -> ArchiveResult<Vec<(
 impl Pin {
     /// Creates the pin, or extends it.
     pub fn create_object(self, store: &dyn ObjectStore, now: WallTime) -> ArchiveResult<()> {
-        let (Self { cluster, restore_id }, expiry) = (self, now + PIN_DURATION_MS);
-        store.put_object(&format!("{DIRECTORY}/pin.{cluster}.{restore_id}.{expiry}"), Vec::new())
+        let (Self { cluster, target, restore_id }, expiry) = (self, now + PIN_DURATION_MS);
+        store.put_object(&format!("{DIRECTORY}/pin.{cluster}.{target}.{restore_id}.{expiry}"), Vec::new())
+    }
+
+    /// Returns the ids of the unfinished restores from the archive of `cluster` into `target`.
+    pub fn list_restore_ids(
+        store: &dyn ObjectStore,
+        cluster: ClusterId,
+        target: ClusterId,
+    ) -> ArchiveResult<BTreeSet<u64>> {
+        let pins = list_pins(store, cluster)?.into_iter().filter(|(_, pin, _)| pin.target == target);
+        Ok(pins.map(|(_, pin, _)| pin.restore_id).collect())
     }
 
     /// Deletes the objects of all runs.
     pub fn delete_objects(self, store: &dyn ObjectStore) -> ArchiveResult<()> {
-        let pins = list_pins(store, self.cluster)?.into_iter().filter(|(_, id, _)| *id == self.restore_id);
+        let pins = list_pins(store, self.cluster)?
+            .into_iter()
+            .filter(|(_, pin, _)| pin.restore_id == self.restore_id);
         store.delete_objects(&pins.map(|(name, ..)| name).collect::<Vec<_>>())
     }
 }

@@ -120,6 +120,26 @@ impl PartitionListing {
         Some(self.build_plan(chain, time, end.version))
     }
 
+    /// Returns `plan`, or else one with the same result from an earlier snapshot, if its objects for `selection` are intact. It also
+    /// returns their size. The error is that of `plan`.
+    pub fn find_intact_plan(
+        mut self,
+        store: &dyn ObjectStore,
+        selection: &KeySelection,
+        mut plan: RestorePlan,
+    ) -> ArchiveResult<(RestorePlan, usize)> {
+        let mut first_error = None;
+        loop {
+            let error = match plan.verify_objects(store, selection) {
+                Err(error @ ArchiveError::Damaged(_)) => first_error.get_or_insert(error).clone(),
+                result => return result.map(|byte_count| (plan, byte_count)),
+            };
+            self.snapshots.retain(|name| *name != plan.chain.snapshot);
+            self.incomplete_snapshots.retain(|name| *name != plan.chain.snapshot);
+            plan = self.plan_resumption(plan.time, plan.get_end()).ok_or(error)?;
+        }
+    }
+
     /// Returns a pair of plans for each other generation that covers a time together with that of `plan`. Their results are equal
     /// unless two clusters with one id have written the archive. The first plan has the generation of `plan`.
     pub fn list_overlaps(&self, progress: &ArchiveProgress, plan: &RestorePlan) -> Vec<[RestorePlan; 2]> {

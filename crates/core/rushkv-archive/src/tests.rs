@@ -115,7 +115,8 @@ fn snapshot_without_its_pages_is_not_restorable_and_replaces_nothing() {
 #[test]
 fn pin_suspends_the_pruning_until_it_is_deleted_or_expires() {
     for should_delete in [true, false] {
-        let (store, pin) = (MemoryStore::default(), Pin { cluster: DIRECTORY.cluster, restore_id: 7 });
+        let (store, pin) =
+            (MemoryStore::default(), Pin { cluster: DIRECTORY.cluster, target: ClusterId(2), restore_id: 7 });
         store.add_snapshot(1, 1);
         store.add_log(1, 1, 5);
         store.add_snapshot(1, 5);
@@ -139,6 +140,30 @@ fn resumption_ignores_what_was_archived_after_the_first_run() {
     store.add_snapshot(1, 9);
     let plan = store.read_listing().plan_resumption(None, end).unwrap();
     assert_eq!((plan.get_end(), plan.chain.get_cursor()), (end, build_cursor(5)));
+}
+
+#[test]
+fn damaged_snapshot_is_replaced_by_an_earlier_one_whose_log_has_the_same_end() {
+    let store = MemoryStore::default();
+    let [first, _] = [1, 5].map(|version| {
+        let (generation, cursor) = (build_generation(1), build_cursor(version));
+        let name = SnapshotName { generation, cursor, time: version * DAY_MS, byte_count: 0 };
+        store.put_object(&DIRECTORY.format_snapshot(&name), vec![0]).unwrap();
+        name
+    });
+    let (generation, cursor) = (first.generation, build_cursor(5));
+    let log =
+        LogName { generation, previous_version: Version(1), cursor, last_time: 5 * DAY_MS, byte_count: 0 };
+    encoding::put_value(&store, &DIRECTORY.format_log(&log), &Vec::<u8>::new()).unwrap();
+    let plan_restore = || {
+        let listing = store.read_listing();
+        let plan = listing.plan_restore(&ArchiveProgress::default(), None).unwrap().unwrap();
+        listing.find_intact_plan(&store, &KeySelection::All, plan)
+    };
+    assert!(matches!(plan_restore(), Err(ArchiveError::Damaged(_))));
+    encoding::put_value(&store, &DIRECTORY.format_snapshot(&first), &upload::Manifest::new()).unwrap();
+    let (plan, _) = plan_restore().unwrap();
+    assert_eq!((plan.chain.snapshot, plan.get_end().version), (first, Version(5)));
 }
 
 #[test]

@@ -6,7 +6,7 @@ use rushkv_replication::RetainedLog;
 use rushkv_store::{PageCursor, read_stored_time};
 use rushkv_types::retention::{LogCursor, LogGap};
 use rushkv_types::storage::{Engine, SnapshotId, StorageResult};
-use rushkv_types::{ReplicaId, Slot, WallTime};
+use rushkv_types::{ReplicaId, Slot, Version, WallTime};
 
 use crate::encoding::put_value;
 use crate::{
@@ -17,12 +17,13 @@ use crate::{
 /// The value of a snapshot's object: the slots of the keys in each page.
 pub(crate) type Manifest = Vec<RangeInclusive<Slot>>;
 
-/// Uploads about `max_bytes` from the start of `log` as one object. No clock has reached `max_time` yet.
+/// Uploads about `max_bytes` from the start of `log` as one object. `get_max_time` returns a time that no clock had
+/// reached when a version was committed.
 pub fn upload_log(
     (store, engine): (&dyn ObjectStore, &dyn Engine),
     (directory, generation): (PartitionDirectory, Generation),
     log: &RetainedLog,
-    (max_bytes, max_time): (usize, WallTime),
+    (max_bytes, get_max_time): (usize, impl Fn(Version) -> WallTime),
 ) -> ArchiveResult<Result<LogName, LogGap>> {
     let mut reader = rushkv_store::WriteReader::default();
     let start = match log.visit_entries(engine, &mut |entry, payload| {
@@ -31,15 +32,17 @@ pub fn upload_log(
         Ok(start) => start,
         Err(gap) => return Ok(Err(gap)),
     };
+    let last_entry = reader.last_entry.unwrap_or(start.entry);
     if let Some(start) = reader.seeding_time {
-        // A page has the writes up to the time at which it was read.
+        // A page has the writes up to the time at which it was read. The next object may start with the end of the seeding.
+        let max_time = get_max_time(reader.seeding_end.unwrap_or(last_entry.version + 1));
         Exclusion { cause: ExclusionCause::Seeding, start, end: max_time.max(start) }
             .upload_object(store, directory)?;
     }
     let name = LogName {
         generation,
         previous_version: start.entry.version,
-        cursor: LogCursor { entry: reader.last_entry.unwrap_or(start.entry), ..start },
+        cursor: LogCursor { entry: last_entry, ..start },
         last_time: reader.writes.last().map_or(0, |write| write.time),
         byte_count: 0,
     };

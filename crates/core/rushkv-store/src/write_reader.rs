@@ -31,13 +31,15 @@ pub struct WriteReader {
     pub byte_count: usize,
     /// The time of the first entry that leaves the partition as an incomplete copy of another cluster's.
     pub seeding_time: Option<WallTime>,
+    /// The entry that has completed that copy, unless a later one has started another.
+    pub seeding_end: Option<Version>,
     separates_batches: bool,
     joiner: FragmentJoiner,
     mutations: MutationBuffer,
 }
 
-/// Returns whether `payload` stores a control record whose role is seeding.
-fn is_seeding_payload(payload: &Payload<'_>) -> StorageResult<bool> {
+/// Returns the control record that `payload` stores.
+fn find_control_record(payload: &Payload<'_>) -> StorageResult<Option<ControlRecord>> {
     let mut record: Option<ControlRecord> = None;
     for mutation in payload.iter_mutations() {
         let mutation = mutation?;
@@ -47,7 +49,7 @@ fn is_seeding_payload(payload: &Payload<'_>) -> StorageResult<bool> {
             record = decode_message(header.value);
         }
     }
-    Ok(record.is_some_and(|record| record.role.is_seeding()))
+    Ok(record)
 }
 
 impl WriteReader {
@@ -82,9 +84,15 @@ impl WriteReader {
         }
         let Some(payload) = self.joiner.push_entry(bytes)? else { return Ok(()) };
         let payload = Payload::decode_payload(&payload)?;
-        if payload.state.mode != Mode::Active && self.seeding_time.is_none() && is_seeding_payload(&payload)?
+        if payload.state.mode != Mode::Active
+            && let Some(record) = find_control_record(&payload)?
         {
-            self.seeding_time = Some(payload.state.time);
+            if record.role.is_seeding() {
+                (self.seeding_time, self.seeding_end) =
+                    (self.seeding_time.or(Some(payload.state.time)), None);
+            } else if self.seeding_time.is_some() {
+                self.seeding_end.get_or_insert(entry.version);
+            }
         }
         visit_writes(payload, |payload| {
             let (first_index, mut separator_count) = (self.writes.len(), 0);

@@ -15,7 +15,8 @@ use rushkv_proxy::Keyspace;
 use rushkv_resp::{encode_request, split_arguments};
 use rushkv_types::retention::ArchivePolicy;
 use rushkv_types::{
-    FeatureVersion, PartitionId, Slot, WallTime, compute_slot, get_hash_key, get_partition, get_slot_range,
+    ClusterId, FeatureVersion, PartitionId, Slot, WallTime, compute_slot, get_hash_key, get_partition,
+    get_slot_range,
 };
 use serde::Serialize;
 
@@ -26,14 +27,16 @@ use super::format::{create_parser, parse_command};
 use super::lease::{Expiry, Lease};
 use super::rebuilder::{History, OpenEngine, Rebuilder};
 use super::restore::{Batch, SourceHistory, advance_versions};
-use super::restore_runs::{FixedResult, PROGRESS_KEY, RUNS_KEY, Run, is_reserved_key};
+use super::restore_runs::{FixedResult, PROGRESS_KEY, RUNS_KEY, Run, fetch_run_ids, is_reserved_key};
 use super::target_checks::{check_partitions, fetch_cluster_time};
 use super::workers::Workers;
 
 /// The number of key names in a summary.
 const MAX_LISTED_KEY_COUNT: usize = 10;
-/// The time beyond two intervals for which a restore waits for its own writes to be archived.
+/// The time beyond two intervals for which a restore waits for the earlier writes to be archived.
 const UPLOAD_TIMEOUT: Duration = Duration::from_secs(10);
+/// Without a pin, a time must stay within the retention for this long after the start of its restore.
+const MIN_UNPINNED_DURATION_MS: u64 = 3_600_000;
 const MAX_CLOCK_SKEW_MS: u64 = 100;
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 
@@ -101,7 +104,12 @@ struct Restore<'a> {
     /// The source's partitions that may have a selected key, in order.
     partitions: Vec<PartitionId>,
     target_partition_count: u32,
+    target: ClusterId,
     is_target_the_source: bool,
+    /// That of the target's own archive.
+    policy: Option<ArchivePolicy>,
+    /// A server of the target has release 0.4.0, which ignores pins.
+    has_previous_release: bool,
 }
 
 /// The partitions that a restore has yet to complete, and what all of them get.
@@ -199,7 +207,17 @@ pub async fn restore_archive(
         source: Rebuilder { archive, selection, time, history, scratch_directory, open_engine },
         partitions: options.list_partitions(partition_count)?,
         target_partition_count: status.partitions.len() as u32,
+        target: status
+            .cluster
+            .parse()
+            .map_err(|_| anyhow!("the cluster id {} is invalid", status.cluster))?,
         is_target_the_source: source_cluster == status.cluster,
+        policy: status.retention.archive,
+        has_previous_release: status.feature_version < FeatureVersion::V2
+            && status
+                .servers
+                .iter()
+                .any(|server| server.max_feature_version.is_some_and(|version| version < FeatureVersion::V2)),
     };
     let target_partitions = restore.list_target_partitions().into_iter();
     check_partitions(&restore.client, &status, target_partitions, options.accept_early_expiry)
@@ -209,9 +227,9 @@ pub async fn restore_archive(
     let selection = options.describe_selection();
     let slots = restore.partitions.iter().map(|&partition| restore.get_slots(partition)).collect();
     let description = format!("{source_cluster} {time:?} {history:?} {selection}");
-    let mut run = Run::new(&restore.client, description, partition_count, slots);
+    let mut run = Run::new(&restore.client, &status, description, partition_count, slots);
     let (work, totals) = if options.apply {
-        restore.apply_run(&mut run, status.retention.archive).await?
+        restore.apply_run(&mut run).await?
     } else {
         run.fetch_records().await?;
         let work = restore.plan_work(&run).await.context("nothing was restored")?;
@@ -246,7 +264,16 @@ impl Restore<'_> {
     }
 
     fn get_pin(&self, restore_id: u64) -> Pin {
-        Pin { cluster: self.source.archive.cluster, restore_id }
+        Pin { cluster: self.source.archive.cluster, target: self.target, restore_id }
+    }
+
+    /// Returns the ids of the interrupted restores into this target whose record an operator or a `FLUSHALL` has deleted.
+    async fn list_unrecorded_runs(&self) -> anyhow::Result<BTreeSet<u64>> {
+        let Archive { store, cluster, .. } = &self.source.archive;
+        // A pin is created after its record, and deleted before it.
+        let pinned_ids = Pin::list_restore_ids(store, *cluster, self.target)?;
+        let unrecorded_ids = &pinned_ids - &fetch_run_ids(&self.client).await?;
+        Ok(&unrecorded_ids & &Pin::list_restore_ids(store, *cluster, self.target)?)
     }
 
     /// Returns the partitions of the target that have a selected slot.
@@ -255,22 +282,18 @@ impl Restore<'_> {
         slots.map(|slot| get_partition(slot, self.target_partition_count)).collect()
     }
 
-    /// Performs the restore. `policy` is that of the target's own archive.
-    async fn apply_run(
-        &self,
-        run: &mut Run,
-        policy: Option<ArchivePolicy>,
-    ) -> anyhow::Result<(Work, Vec<KeyTotals>)> {
+    /// Performs the restore.
+    async fn apply_run(&self, run: &mut Run) -> anyhow::Result<(Work, Vec<KeyTotals>)> {
         let store = &self.source.archive.store;
         let lease = Lease::create(&self.client, Expiry::AfterTtl).await.context("nothing was restored")?;
         let work = match self.prepare_run(run, &lease).await {
             Ok(work) => work,
             Err(error) => {
                 // The lease and the pin expire anyway.
-                run.release_slots(&lease).await.ok();
                 if run.record.id == lease.id && run.record.result.is_none() {
                     self.get_pin(run.record.id).delete_objects(store).ok();
                 }
+                run.release_slots(&lease).await.ok();
                 return Err(error.context("nothing was restored"));
             }
         };
@@ -278,16 +301,12 @@ impl Restore<'_> {
         let totals = self.restore_partitions(&work, Some((run, &lease)));
         let totals = totals.context("the restore is incomplete; repeat the command to continue")?;
         let describe_error = || format!("all keys were restored, but {RUNS_KEY} remains; repeat the command");
-        if let Some(policy) = policy.filter(|_| self.is_target_the_source && self.source.time.is_none()) {
-            self.wait_for_upload(policy).await.with_context(describe_error)?;
+        let has_all_keys = self.source.selection == KeySelection::All;
+        let delete_pin = |id| _ = self.get_pin(id).delete_objects(store);
+        if has_all_keys && run.has_all_slots() {
+            self.list_unrecorded_runs().await.with_context(describe_error)?.into_iter().for_each(delete_pin);
         }
-        for id in run
-            .finish(&lease, self.source.selection == KeySelection::All)
-            .await
-            .with_context(describe_error)?
-        {
-            self.get_pin(id).delete_objects(store).ok();
-        }
+        run.finish(&lease, has_all_keys, delete_pin).await.with_context(describe_error)?;
         Ok((work, totals))
     }
 
@@ -303,6 +322,17 @@ impl Restore<'_> {
             );
         }
         let work = self.plan_work(run).await?;
+        let prunes_despite_pin = self.is_target_the_source && self.has_previous_release && !work.is_resumed;
+        if let Some(policy) = self.policy.filter(|_| prunes_despite_pin) {
+            let remaining_ms = work.result.time_ms.saturating_add(policy.retention_ms).saturating_sub(now);
+            let message = format!(
+                "servers of release 0.4.0 delete this time in {} s, even during its restore; `rushkv admin archive enable \
+                 --retention` postpones that",
+                remaining_ms / 1_000
+            );
+            ensure!(remaining_ms >= MIN_UNPINNED_DURATION_MS, message);
+            eprintln!("warning: {message}");
+        }
         if !self.is_target_the_source {
             let may_be_retried = self.source.selection == KeySelection::All;
             let source = SourceHistory { time: work.result.time_ms, version: None, may_be_retried };
@@ -312,17 +342,14 @@ impl Restore<'_> {
         Ok(work)
     }
 
-    /// Plans the partitions that `run` has not completed. Before a change, it also reads and checks all their objects.
+    /// Plans the partitions that `run` has not completed, and reads and checks all their objects.
     async fn plan_work(&self, run: &Run) -> anyhow::Result<Work> {
-        let (Rebuilder { archive, selection, time, .. }, fixed) = (&self.source, run.record.result.as_ref());
-        ensure!(
-            !(self.is_target_the_source
-                && time.is_none()
-                && fixed.is_none()
-                && run.has_interrupted_predecessor()),
-            "the end of the archive has the deletions of an interrupted restore, which {RUNS_KEY} lists; repeat that command, \
-             or pass --time"
-        );
+        let (Rebuilder { archive, time, .. }, fixed) = (&self.source, run.record.result.as_ref());
+        let progress = if self.is_target_the_source && time.is_none() && fixed.is_none() {
+            self.wait_for_consistent_end(run).await?
+        } else {
+            archive.progress.clone()
+        };
         let finished = if fixed.is_some() { run.fetch_finished_partitions().await? } else { BTreeSet::new() };
         let partitions: Vec<_> =
             self.partitions.iter().copied().filter(|each| !finished.contains(each)).collect();
@@ -330,12 +357,9 @@ impl Restore<'_> {
             Workers::for_partitions("checking", partitions.clone(), &self.options.limits).remove_rate_limit();
         let plan_partition = async |(): &mut (), partition| {
             let index = self.partitions.binary_search(&partition).expect("the partition is selected");
-            let plan = self
-                .source
-                .plan_partition(partition, fixed.and_then(|fixed| fixed.ends.get(index).copied()))?;
-            if self.options.apply {
-                workers.record_bytes(plan.verify_objects(&archive.store, selection)?).await?;
-            }
+            let end = fixed.and_then(|fixed| fixed.ends.get(index).copied());
+            let (plan, byte_count) = self.source.plan_partition(&progress, partition, end)?;
+            workers.record_bytes(byte_count).await?;
             Ok(plan)
         };
         let plans = workers.map_partitions(|| (), plan_partition)?;
@@ -346,22 +370,35 @@ impl Restore<'_> {
         Ok(Work { partitions, plans, result, is_resumed: fixed.is_some() })
     }
 
-    /// Waits until the end of the archive has all writes of this restore, so that the same command would not restore a part of them.
-    async fn wait_for_upload(&self, policy: ArchivePolicy) -> anyhow::Result<()> {
-        let min_time = fetch_cluster_time(&self.client).await? + MAX_CLOCK_SKEW_MS;
-        let (Archive { store, cluster, .. }, started_at) = (&self.source.archive, Instant::now());
-        eprintln!("waiting until the archive has the restored keys");
-        // An archive that the servers do not write, such as a copy, never gets them.
+    /// Returns the progress once the end of the target's own archive has no part of an earlier restore. A preview does not wait.
+    async fn wait_for_consistent_end(&self, run: &Run) -> anyhow::Result<ArchiveProgress> {
+        ensure!(
+            !run.has_interrupted_predecessor(),
+            "the end of the archive has the deletions of an interrupted restore, which {RUNS_KEY} lists; repeat that command, \
+             or pass --time"
+        );
+        ensure!(
+            self.list_unrecorded_runs().await?.is_empty(),
+            "the end of the archive may have the deletions of an interrupted restore, whose record is gone; pass --time"
+        );
+        let Archive { store, cluster, progress } = &self.source.archive;
+        let Some(policy) = self.policy.filter(|_| self.options.apply) else { return Ok(progress.clone()) };
+        let (min_time, started_at) =
+            (fetch_cluster_time(&self.client).await? + MAX_CLOCK_SKEW_MS, Instant::now());
+        eprintln!("waiting until the archive has the latest writes");
         while started_at.elapsed() < 2 * Duration::from_millis(policy.interval_ms) + UPLOAD_TIMEOUT {
             let (progress, _) = ArchiveProgress::read_cluster(store, *cluster)?;
             let marks = progress.iter_marks().filter(|&(_, time, _)| time >= min_time);
             let archived: BTreeSet<_> = marks.map(|(partition, ..)| partition).collect();
             if self.partitions.iter().all(|partition| archived.contains(partition)) {
-                break;
+                return Ok(progress);
             }
             tokio::time::sleep(POLL_INTERVAL).await;
         }
-        Ok(())
+        bail!(
+            "the archive does not receive this cluster's writes, so its end may have a part of an earlier restore; pass a --time \
+             from `rushkv admin archive status`"
+        )
     }
 
     /// Replaces the keys, or only counts them without a `claim`.

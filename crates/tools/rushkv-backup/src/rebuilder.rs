@@ -5,14 +5,13 @@ use std::hash::{DefaultHasher, Hasher};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, bail};
-use rushkv_archive::{KeySelection, RestoreEnd, RestorePlan};
+use rushkv_archive::{ArchiveProgress, KeySelection, PartitionListing, RestoreEnd, RestorePlan};
 use rushkv_store::ExportCursor;
 use rushkv_types::storage::{Engine, StorageResult};
 use rushkv_types::{PartitionId, ReplicaId, WallTime};
 use tempfile::TempDir;
 
 use super::archive::Archive;
-use super::restore_runs::RUNS_KEY;
 
 const REPLICA: ReplicaId = ReplicaId(1);
 const CHUNK_BYTES: usize = 256 << 10;
@@ -84,18 +83,29 @@ impl Rebuilder {
         Ok(hasher.finish())
     }
 
-    /// Returns the plan of `partition`. `end` is the one that an interrupted run has fixed.
+    /// Returns a plan of `partition` whose objects are intact, and their size. `end` is the one that an interrupted run has fixed.
     pub fn plan_partition(
         &self,
+        progress: &ArchiveProgress,
         partition: PartitionId,
         end: Option<RestoreEnd>,
+    ) -> anyhow::Result<(RestorePlan, usize)> {
+        let mut listing = self.archive.list_partition(partition)?;
+        let plan = match end {
+            Some(end) => listing.plan_resumption(self.time, end).context(
+                "the archive has lost objects of the interrupted restore; pass another --time to start over",
+            )?,
+            None => self.select_history(progress, &mut listing)?,
+        };
+        Ok(listing.find_intact_plan(&self.archive.store, &self.selection, plan)?)
+    }
+
+    /// Returns the plan for the time, after removing the generations of other histories from `listing`.
+    fn select_history(
+        &self,
+        progress: &ArchiveProgress,
+        listing: &mut PartitionListing,
     ) -> anyhow::Result<RestorePlan> {
-        let (mut listing, progress) = (self.archive.list_partition(partition)?, &self.archive.progress);
-        if let Some(end) = end {
-            return listing.plan_resumption(self.time, end).with_context(|| {
-                format!("the archive has lost objects of the interrupted restore; delete the key {RUNS_KEY} to start over")
-            });
-        }
         loop {
             let plan = listing.plan_restore(progress, self.time)?.context(
                 "the archive cannot restore this time; `rushkv admin archive status` shows which it can",

@@ -10,13 +10,15 @@ use anyhow::{Context, ensure};
 use rushkv_archive::RestoreEnd;
 use rushkv_cli_support::admin_client::AdminClient;
 use rushkv_client::{Client, Error, Transaction};
+use rushkv_manager::admin::ClusterStatus;
 use rushkv_types::{PartitionId, Slot, WallTime, get_slot_range};
 use serde::{Deserialize, Serialize};
 
 use super::lease::Lease;
 use super::restore::{LOCK_KEY, execute_command};
 
-/// A hash that has, for each partition of a source that an unfinished run has completed, the id of that run.
+/// A hash that has, for each partition of a source that an unfinished run has completed, the id of that run and that of the
+/// target's history.
 pub(super) const PROGRESS_KEY: &str = "rushkv:restore-progress";
 /// A hash with the record of each unfinished run, under a description of its command.
 pub(super) const RUNS_KEY: &str = "{rushkv:restore-progress}:runs";
@@ -41,7 +43,7 @@ pub(super) struct RunRecord {
     lease_id: u64,
     /// That of the source.
     partition_count: u32,
-    /// Sorted and disjoint.
+    /// Sorted and disjoint. They exclude those that later runs have completed.
     slots: Vec<Range<Slot>>,
     /// It is absent until the run may have changed a key.
     pub result: Option<FixedResult>,
@@ -51,6 +53,8 @@ pub(super) struct RunRecord {
 pub(super) struct Run {
     client: AdminClient,
     description: String,
+    /// Identifies the history of the target. After a promotion or a forced recovery, it may lack the keys of a completed partition.
+    target_history: String,
     pub record: RunRecord,
     overlapping: BTreeMap<String, RunRecord>,
 }
@@ -61,8 +65,41 @@ impl RunRecord {
         self.slots.get(index).is_some_and(|own| own.start < slots.end)
     }
 
-    fn contains_slots(&self, slots: &Range<Slot>) -> bool {
-        self.slots.iter().any(|own| own.start <= slots.start && slots.end <= own.end)
+    fn remove_slots(&mut self, removed: &Range<Slot>) {
+        let split_range =
+            |own: &Range<Slot>| [own.start..own.end.min(removed.start), own.start.max(removed.end)..own.end];
+        self.slots = self.slots.iter().flat_map(split_range).filter(|part| !part.is_empty()).collect();
+    }
+
+    /// Returns whether it has written `value` to [`PROGRESS_KEY`].
+    fn owns_progress(&self, value: &str) -> bool {
+        value.starts_with(&format!("{} ", self.id))
+    }
+}
+
+async fn fetch_records(client: &AdminClient) -> anyhow::Result<Vec<(String, RunRecord)>> {
+    let parse_field = |(description, text): (String, String)| {
+        let record = serde_json::from_str(&text)
+            .with_context(|| format!("{RUNS_KEY} has an invalid field {description:?}"))?;
+        Ok((description, record))
+    };
+    fetch_hash(client, RUNS_KEY).await?.into_iter().map(parse_field).collect()
+}
+
+/// Returns the ids of all unfinished runs.
+pub(super) async fn fetch_run_ids(client: &AdminClient) -> anyhow::Result<BTreeSet<u64>> {
+    Ok(fetch_records(client).await?.iter().map(|(_, record)| record.id).collect())
+}
+
+async fn fetch_runs_version(client: &Client) -> anyhow::Result<String> {
+    Ok(client.execute_command(&["RKV.VERSION", RUNS_KEY]).await?.reply.as_integer().unwrap_or(0).to_string())
+}
+
+/// Executes `command`, and returns true, if [`RUNS_KEY`] still has `version`.
+async fn update_runs(client: &Client, version: &str, command: &[&str]) -> anyhow::Result<bool> {
+    match client.execute_command(&[&["RKV.IFVERSION", RUNS_KEY, version], command].concat()).await {
+        Err(Error::Server(message)) if message.starts_with("CONFLICT") => Ok(false),
+        result => result.map(|_| true).with_context(|| format!("cannot write {RUNS_KEY}")),
     }
 }
 
@@ -80,21 +117,22 @@ impl Run {
     /// Describes a run that changes the sorted `slots`. Commands with one `description` continue each other.
     pub fn new(
         client: &AdminClient,
+        status: &ClusterStatus,
         description: String,
         partition_count: u32,
         mut slots: Vec<Range<Slot>>,
     ) -> Self {
         slots.dedup_by(|next, kept| (kept.end == next.start).then(|| kept.end = next.end).is_some());
         let record = RunRecord { id: 0, lease_id: 0, partition_count, slots, result: None };
-        Self { client: client.clone(), description, record, overlapping: BTreeMap::new() }
+        let epoch_sum: u64 = status.partitions.iter().map(|partition| partition.recovery_epoch.0).sum();
+        let target_history = format!("{} {epoch_sum}", status.cluster);
+        Self { client: client.clone(), description, target_history, record, overlapping: BTreeMap::new() }
     }
 
     /// Reads the records, and returns the leases of all that share a slot with this run, including its own earlier one.
     pub async fn fetch_records(&mut self) -> anyhow::Result<Vec<u64>> {
         self.overlapping.clear();
-        for (description, text) in fetch_hash(&self.client, RUNS_KEY).await? {
-            let record: RunRecord = serde_json::from_str(&text)
-                .with_context(|| format!("{RUNS_KEY} has an invalid field {description:?}"))?;
+        for (description, record) in fetch_records(&self.client).await? {
             if record.slots.iter().any(|slots| self.record.overlaps_slots(slots)) {
                 self.overlapping.insert(description, record);
             }
@@ -114,8 +152,7 @@ impl Run {
             "`rushkv admin restore` has created the key {LOCK_KEY}; delete it once that has ended"
         );
         loop {
-            let version =
-                client.execute_command(&["RKV.VERSION", RUNS_KEY]).await?.reply.as_integer().unwrap_or(0);
+            let version = fetch_runs_version(&client).await?;
             for lease_id in self.fetch_records().await? {
                 ensure!(
                     Lease::wait_for_expiry(&self.client, lease_id).await?,
@@ -126,14 +163,15 @@ impl Run {
             if self.record.id == 0 {
                 self.record.id = lease.id;
             }
-            let (version, record) = (version.to_string(), serde_json::to_string(&self.record)?);
-            let arguments =
-                ["RKV.IFVERSION", RUNS_KEY, &version, "HSET", RUNS_KEY, &self.description, &record];
-            match client.execute_command(&arguments).await {
-                Err(Error::Server(message)) if message.starts_with("CONFLICT") => {}
-                result => return result.map(drop).with_context(|| format!("cannot write {RUNS_KEY}")),
+            let record = serde_json::to_string(&self.record)?;
+            if update_runs(&client, &version, &["HSET", RUNS_KEY, &self.description, &record]).await? {
+                return Ok(());
             }
         }
+    }
+
+    fn format_progress(&self) -> String {
+        format!("{} {}", self.record.id, self.target_history)
     }
 
     /// Returns whether another run has left some of the slots incomplete.
@@ -143,10 +181,10 @@ impl Run {
 
     /// Returns the partitions that earlier processes of this run have completed.
     pub async fn fetch_finished_partitions(&self) -> anyhow::Result<BTreeSet<PartitionId>> {
-        let (fields, id) = (fetch_hash(&self.client, PROGRESS_KEY).await?, self.record.id.to_string());
+        let (fields, expected) = (fetch_hash(&self.client, PROGRESS_KEY).await?, self.format_progress());
         Ok(fields
             .iter()
-            .filter(|(_, value)| *value == id)
+            .filter(|(_, value)| *value == expected)
             .filter_map(|(field, _)| field.parse().ok())
             .collect())
     }
@@ -158,7 +196,7 @@ impl Run {
         let record = serde_json::to_string(&self.record)?;
         let mut transaction = Transaction::new().add_command(&["HSET", RUNS_KEY, &self.description, &record]);
         for other in self.overlapping.values() {
-            for (field, _) in progress.iter().filter(|(_, id)| *id == other.id.to_string()) {
+            for (field, _) in progress.iter().filter(|(_, value)| other.owns_progress(value)) {
                 if self.record.overlaps_slots(&get_slot_range(field.parse()?, other.partition_count)) {
                     transaction = transaction.add_command(&["HDEL", PROGRESS_KEY, field]);
                 }
@@ -169,7 +207,7 @@ impl Run {
 
     /// Records that this run has completed `partition`.
     pub async fn record_progress(&self, client: &Client, partition: PartitionId) -> anyhow::Result<()> {
-        let arguments = ["HSET", PROGRESS_KEY, &partition.to_string(), &self.record.id.to_string()];
+        let arguments = ["HSET", PROGRESS_KEY, &partition.to_string(), &self.format_progress()];
         Ok(client.execute_command(&arguments).await.map(drop)?)
     }
 
@@ -182,23 +220,52 @@ impl Run {
         self.execute_transaction(lease, transaction).await
     }
 
-    /// Deletes the state of this run, and with `has_all_keys` also that of the runs whose keys it has replaced. Returns their ids.
-    pub async fn finish(&self, lease: &Lease, has_all_keys: bool) -> anyhow::Result<Vec<u64>> {
-        let is_obsolete = |record: &RunRecord| {
-            record.result.is_none()
-                || has_all_keys && record.slots.iter().all(|slots| self.record.contains_slots(slots))
-        };
-        let obsolete_runs = self.overlapping.iter().filter(|(_, record)| is_obsolete(record));
-        let (mut transaction, mut ids) =
-            (Transaction::new().add_command(&["DEL", &lease.get_key()]), Vec::new());
-        for (description, record) in obsolete_runs.chain([(&self.description, &self.record)]) {
-            transaction = transaction.add_command(&["HDEL", RUNS_KEY, description]);
-            ids.push(record.id);
+    /// Deletes the state of this run. With `has_all_keys`, it also removes its slots from the runs whose keys it has replaced.
+    /// It calls `delete_pin` with the id of each record before it deletes that.
+    pub async fn finish(
+        &mut self,
+        lease: &Lease,
+        has_all_keys: bool,
+        delete_pin: impl Fn(u64),
+    ) -> anyhow::Result<()> {
+        let client = Client::new(self.client.get_config().clone());
+        // Runs of other slots may change the same records.
+        loop {
+            let version = fetch_runs_version(&client).await?;
+            self.fetch_records().await?;
+            let Some((description, record)) =
+                self.overlapping.iter_mut().find(|(_, record)| has_all_keys || record.result.is_none())
+            else {
+                break;
+            };
+            self.record.slots.iter().for_each(|slots| record.remove_slots(slots));
+            let text = serde_json::to_string(record)?;
+            let command: &[&str] = if record.slots.is_empty() || record.result.is_none() {
+                delete_pin(record.id);
+                &["HDEL", RUNS_KEY, description]
+            } else {
+                &["HSET", RUNS_KEY, description, &text]
+            };
+            lease.guard_writes(update_runs(&client, &version, command)).await?;
         }
-        for partition in self.fetch_finished_partitions().await? {
-            transaction = transaction.add_command(&["HDEL", PROGRESS_KEY, &partition.to_string()]);
+        let mut transaction = Transaction::new().add_command(&["DEL", &lease.get_key()]).add_command(&[
+            "HDEL",
+            RUNS_KEY,
+            &self.description,
+        ]);
+        // This includes the progress of a run whose record has been deleted.
+        for (field, value) in fetch_hash(&self.client, PROGRESS_KEY).await? {
+            if self.record.owns_progress(&value) || has_all_keys && self.has_all_slots() {
+                transaction = transaction.add_command(&["HDEL", PROGRESS_KEY, &field]);
+            }
         }
-        self.execute_transaction(lease, transaction).await.map(|()| ids)
+        delete_pin(self.record.id);
+        self.execute_transaction(lease, transaction).await
+    }
+
+    /// Returns whether it has every slot of the cluster.
+    pub fn has_all_slots(&self) -> bool {
+        self.record.slots.first() == Some(&get_slot_range(PartitionId::FIRST, 1))
     }
 
     async fn execute_transaction(&self, lease: &Lease, transaction: Transaction) -> anyhow::Result<()> {

@@ -120,23 +120,24 @@ fn read_users(cluster: &SecureCluster) -> BTreeMap<String, String> {
 
 /// Waits until the archive can restore a time after all earlier writes, and returns that time in RFC 3339.
 fn wait_for_archive(cluster: &SecureCluster, archive: &str) -> String {
-    wait_for_archive_end(cluster, archive, false)
+    wait_for_archive_end(cluster, archive, 1).1
 }
 
-fn wait_for_archive_end(cluster: &SecureCluster, archive: &str, may_have_gap: bool) -> String {
+/// Like [`wait_for_archive`] with up to `max_range_count` ranges. It also returns the start of the last one.
+fn wait_for_archive_end(cluster: &SecureCluster, archive: &str, max_range_count: usize) -> (Value, String) {
     let min_time = UNIX_EPOCH.elapsed().unwrap().as_millis() as u64 + 1;
     let find_time = || {
         let status: Value =
             serde_json::from_str(&cluster.run_admin_line(&format!("archive status {archive} --json"))?)?;
         let ranges = status["ranges"].as_array().context("no ranges")?;
-        ensure!(ranges.len() == 1 || may_have_gap, "{status}");
+        ensure!(ranges.len() <= max_range_count, "{status}");
         ranges.last().context("no range")?[1]
             .as_u64()
             .filter(|&time| time >= min_time)
             .with_context(|| status.to_string())?;
         let text = cluster.run_admin_line(&format!("archive status {archive}"))?;
         let line = text.lines().find(|line| line.starts_with("restorable: ")).context("no range")?;
-        Ok(line.rsplit(' ').next().context("no time")?.to_owned())
+        Ok((ranges[ranges.len() - 1][0].clone(), line.rsplit(' ').next().context("no time")?.to_owned()))
     };
     wait_until(TIMEOUT, find_time).unwrap()
 }
@@ -245,14 +246,15 @@ fn feed_and_archive_of_a_standby_have_each_write_of_a_copied_batch() {
     let copy_writes = || {
         let _agent = Process(create_command("replicate").spawn().unwrap());
         wait_for_output("status", "lack 0 log entries");
-        wait_for_archive_end(&standby, &archive, true)
+        // The seeding is the only gap.
+        wait_for_archive_end(&standby, &archive, 2).0
     };
     wait_for_output("attach", "");
     assert!(
         active.run_admin_line("changes disable").unwrap_err().to_string().contains("needs the retained log")
     );
     let seeding_time = read_current_time();
-    copy_writes();
+    let range_start = copy_writes();
     write_users(&active, "first");
     let (earlier_state, time) = (read_users(&active), read_current_time());
     // No agent runs, so any later time must not become restorable. Three uploads of the progress span a round.
@@ -262,7 +264,7 @@ fn feed_and_archive_of_a_standby_have_each_write_of_a_copied_batch() {
     let preview = |time: &str| active.run_admin_line(&format!("archive restore {archive} --time {time}"));
     assert!(preview(&time).unwrap_err().to_string().contains("cannot restore this time"));
     write_users(&active, "second");
-    copy_writes();
+    assert_eq!(copy_writes(), range_start);
     assert!(preview(&seeding_time).unwrap_err().to_string().contains("cannot restore this time"));
 
     let mut command = standby.create_user_command("admin", "changes");
@@ -406,6 +408,82 @@ fn start_admin(cluster: &SecureCluster, arguments: &str) -> Process {
     Process(command.stderr(Stdio::piped()).spawn().unwrap())
 }
 
+fn count_pins(archive: &Path) -> usize {
+    let entries = archive.join("progress").read_dir().unwrap();
+    entries
+        .filter(|entry| entry.as_ref().unwrap().file_name().as_encoded_bytes().starts_with(b"pin."))
+        .count()
+}
+
+/// Kills a restore of the present state in its last partition, and returns its command.
+fn interrupt_restore(cluster: &SecureCluster, archive: &str) -> String {
+    let key = (0..).map(|index| format!("large:{index}")).find(|key| find_partition(key) == 3).unwrap();
+    cluster.execute_line(&format!("SET {key} {}", "v".repeat(7 << 20)));
+    let restore = format!("archive restore {archive} --apply --time {}", wait_for_archive(cluster, archive));
+    let _process = start_admin(cluster, &format!("{restore} --parallelism=1 --max-rate=64KiB"));
+    let require_progress = || {
+        ensure!(cluster.execute_line("HLEN rushkv:restore-progress").as_integer() == Some(3), "not finished");
+        Ok(())
+    };
+    wait_until(TIMEOUT, require_progress).unwrap();
+    restore
+}
+
+#[test]
+fn progress_and_pin_of_an_interrupted_restore_apply_only_to_its_target() {
+    let directory = create_memory_directory();
+    let cluster = start_archived_cluster(&[format!("archive={}", directory.path().display())]);
+    let archive = format!("--archive={}", directory.path().display());
+    let (expected, restore) = (read_users(&cluster), interrupt_restore(&cluster, &archive));
+
+    // A promoted standby can have these keys without those of the completed partitions.
+    let standby = SecureCluster::start(ClusterSettings {
+        server_count: 3,
+        manager_count: 1,
+        partition_count: 4,
+        extra_arguments: Vec::new(),
+    });
+    for key in ["rushkv:restore-progress", "{rushkv:restore-progress}:runs"] {
+        let value = cluster.execute_command(&["DUMP", key]);
+        let reply = standby.execute_command(&[b"RESTORE", key.as_bytes(), b"0", value.as_bytes().unwrap()]);
+        assert_eq!(reply.as_error(), None);
+    }
+
+    cluster.execute_line("DEL {rushkv:restore-progress}:runs");
+    let message =
+        cluster.run_admin_line(&format!("archive restore {archive} --apply")).unwrap_err().to_string();
+    assert!(message.contains("whose record is gone"), "{message}");
+    cluster.run_admin_line(&restore).unwrap();
+    assert_eq!(count_pins(directory.path()), 0);
+
+    standby.run_admin_line(&restore).unwrap();
+    assert_eq!(read_users(&standby), expected);
+}
+
+#[test]
+fn restores_of_partitions_complete_an_interrupted_restore_and_precede_one_without_a_time() {
+    let directory = create_memory_directory();
+    let cluster = start_archived_cluster(&[format!("archive={}", directory.path().display())]);
+    let archive = format!("--archive={}", directory.path().display());
+    let restore = interrupt_restore(&cluster, &archive);
+    for (partitions, pin_count) in [("0,2", 1), ("1,3", 0)] {
+        cluster.run_admin_line(&format!("{restore} --partitions {partitions}")).unwrap();
+        assert_eq!(count_pins(directory.path()), pin_count);
+    }
+    assert_eq!(
+        cluster.execute_line("EXISTS rushkv:restore-progress {rushkv:restore-progress}:runs").as_integer(),
+        Some(0)
+    );
+
+    // The archive lacks the latest writes when the next restore starts.
+    cluster.run_admin_line("archive enable --interval 5s").unwrap();
+    wait_for_archive(&cluster, &archive);
+    write_users(&cluster, "second");
+    let expected = read_users(&cluster);
+    cluster.run_admin_line(&format!("archive restore {archive} --apply")).unwrap();
+    assert_eq!(read_users(&cluster), expected);
+}
+
 #[test]
 fn interrupted_restore_keeps_its_end_and_excludes_other_restores() {
     let directory = create_memory_directory();
@@ -444,18 +522,12 @@ fn interrupted_restore_keeps_its_end_and_excludes_other_restores() {
     assert!(message.contains("deletions of an interrupted restore"), "{message}");
     // This changes a partition that the first restore has completed.
     cluster.run_admin_line(&format!("{user_restore} --time {earlier_time}")).unwrap();
-    let count_pins = || {
-        let entries = directory.path().join("progress").read_dir().unwrap();
-        entries
-            .filter(|entry| entry.as_ref().unwrap().file_name().as_encoded_bytes().starts_with(b"pin."))
-            .count()
-    };
-    assert_eq!(count_pins(), 1);
+    assert_eq!(count_pins(directory.path()), 1);
     let output = cluster.run_admin_line(&restore).unwrap();
     assert!(output.contains("had completed 2 of these partitions"), "{output}");
     assert_eq!(read_users(&cluster), expected);
     assert_eq!(cluster.execute_line(&format!("LLEN {key}")).as_integer(), Some(3));
-    assert_eq!(count_pins(), 0);
+    assert_eq!(count_pins(directory.path()), 0);
     assert_eq!(cluster.execute_line("EXISTS {rushkv:restore-progress}:runs").as_integer(), Some(0));
 }
 

@@ -254,6 +254,9 @@ pub struct PartitionStatus {
     pub id: PartitionId,
     /// The epoch of its configuration.
     pub epoch: Epoch,
+    /// It rises with each forced recovery.
+    #[serde(default)]
+    pub recovery_epoch: Epoch,
     /// The primary.
     pub primary: Address,
     /// The backups, in succession order.

@@ -222,6 +222,7 @@ fn describe_partition(view: &ClusterView, plan: &Plan, partition: PartitionId) -
     PartitionStatus {
         id: partition,
         epoch: configuration.epoch,
+        recovery_epoch: configuration.recovery_epoch,
         primary: state.get_address(configuration.primary.store).to_owned(),
         backups: configuration
             .backups

@@ -22,6 +22,7 @@ use rushkv_types::storage::{Engine, SnapshotId, StorageError, StorageResult};
 use rushkv_types::{ClusterId, Duration, Instant, PartitionId, ReplicaId, StoreId, Version, WallTime};
 
 use super::archive_health::ArchiveHealth;
+use super::commit_times::CommitTimes;
 use super::tuning::archive as tuning;
 use super::write_times::WriteTimes;
 
@@ -95,6 +96,7 @@ struct PartitionArchive {
     /// The counter of the log at the start of the last round.
     logged_bytes: u64,
     write_times: WriteTimes,
+    commit_times: CommitTimes,
     /// An inactive partition has all writes that its source has acknowledged before this time.
     source_time: WallTime,
     has_finished_round: bool,
@@ -212,6 +214,28 @@ impl PartitionArchive {
         });
     }
 
+    /// Uploads the pending exclusion, and then the log of `generation` after `cursor`.
+    fn submit_log_upload(
+        &self,
+        scope: &mut Scope<'_>,
+        store: Arc<dyn ObjectStore>,
+        owner: Owner,
+        (generation, cursor): (Generation, LogCursor),
+    ) {
+        let directory = scope.get_directory(owner.partition);
+        let log = scope.replicator.open_retained_log(owner.partition, Some(cursor));
+        let log = log.and_then(Result::ok).expect("the cursor belongs to this log");
+        let (commit_times, max_time) = (self.commit_times.clone(), scope.get_max_time());
+        let get_max_time = move |version| commit_times.find_max_time(version).unwrap_or(max_time);
+        let (exclusion, limits) = (self.write_times.pending, (tuning::OBJECT_BYTES, get_max_time));
+        scope.submit_job(JobLane::Archive, move |engine| {
+            let result = exclusion.map_or(Ok(()), |exclusion| exclusion.upload_object(&*store, directory));
+            let result =
+                result.and_then(|()| upload_log((&*store, engine), (directory, generation), &log, limits));
+            Outcome::LogUploaded(owner, exclusion, result)
+        });
+    }
+
     /// Returns the generation, if a round has shown that this log continues it.
     fn find_continued_generation(&self) -> Option<Generation> {
         self.upload.as_ref().filter(|upload| upload.is_verified).map(|upload| upload.generation)
@@ -279,6 +303,7 @@ impl Archiver {
                 has_job: false,
                 logged_bytes: 0,
                 write_times: WriteTimes::default(),
+                commit_times: CommitTimes::default(),
                 source_time: 0,
                 has_finished_round: false,
                 next_snapshot_at: now,
@@ -374,6 +399,13 @@ impl Archiver {
         for (&partition, archive) in &mut self.partitions {
             let (logged_bytes, time) =
                 (scope.replicator.count_logged_bytes(partition), scope.data.get_partition_time(partition));
+            if scope.data.get_mode(partition) != Mode::Active {
+                archive.commit_times.record_sample(
+                    archive.upload.as_ref().map_or(Version::NONE, |upload| upload.cursor.entry.version),
+                    scope.replicator.get_commit_cursor(partition).entry.version,
+                    scope.get_max_time(),
+                );
+            }
             archive.write_times.record_sample(
                 logged_bytes,
                 time,
@@ -511,18 +543,8 @@ impl Archiver {
                 });
             }
             _ if cursor.entry.version < target_version => {
-                let log = scope.replicator.open_retained_log(partition, Some(cursor));
-                let log = log.and_then(Result::ok).expect("the cursor belongs to this log");
                 (archive.has_job, self.job_count) = (true, self.job_count + 1);
-                let (exclusion, limits) =
-                    (archive.write_times.pending, (tuning::OBJECT_BYTES, scope.get_max_time()));
-                scope.submit_job(JobLane::Archive, move |engine| {
-                    let result =
-                        exclusion.map_or(Ok(()), |exclusion| exclusion.upload_object(&*store, directory));
-                    let result = result
-                        .and_then(|()| upload_log((&*store, engine), (directory, generation), &log, limits));
-                    Outcome::LogUploaded(owner, exclusion, result)
-                });
+                archive.submit_log_upload(scope, store, owner, (generation, cursor));
             }
             _ => {
                 archive.write_times.record_mark(round.time);

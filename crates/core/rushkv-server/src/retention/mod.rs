@@ -2,6 +2,7 @@
 
 mod archive_health;
 pub(crate) mod archiver;
+mod commit_times;
 pub(crate) mod feed;
 pub(crate) mod transfer;
 mod tuning;

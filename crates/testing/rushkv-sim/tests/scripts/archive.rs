@@ -153,6 +153,18 @@ fn step_of_all_clocks_that_is_undone_excludes_only_the_times_around_its_writes()
 }
 
 #[test]
+#[should_panic(expected = "a time before the step is not restorable")]
+fn known_issue_backward_step_of_all_clocks_excludes_the_time_since_the_previous_write() {
+    run_archive_script(|script| {
+        let (ranges, time) = write_during_clock_step(script, -600_000, Some(6_000));
+        assert!(
+            ranges.iter().any(|range| range.contains(&(time - 10_000))),
+            "a time before the step is not restorable"
+        );
+    });
+}
+
+#[test]
 fn log_is_uploaded_early_before_a_small_disk_trims_it() {
     let script = &mut Script::start_cluster(1, |plan| plan.tuning.checkpoint_interval_ms = 100);
     for machine in script.get_members() {

@@ -78,8 +78,12 @@ impl SecureCluster {
 
     /// Executes the command whose arguments spaces separate in `line` exactly once.
     pub fn execute_line(&self, line: &str) -> Reply<'static> {
-        let arguments: Vec<_> = line.split(' ').collect();
-        self.runtime.block_on(self.client.execute_command(&arguments)).unwrap().reply
+        self.execute_command(&line.split(' ').collect::<Vec<_>>())
+    }
+
+    /// Executes `arguments` exactly once.
+    pub fn execute_command(&self, arguments: &[impl AsRef<[u8]>]) -> Reply<'static> {
+        self.runtime.block_on(self.client.execute_command(arguments)).unwrap().reply
     }
 }
 
