@@ -21,4 +21,6 @@
 - **Tests:** `step_of_all_clocks_that_is_undone_excludes_only_the_times_around_its_writes`. The earlier test required that the *reading* of a clock whose forward step is undone be refused,
   which is the first symptom. It now requires that for steps that stay and for a backward one, and for the whole period between both readings.
 - **Cost:** during a backward step, a write has the time of its predecessor, so the time since that is not restorable. Rewriting the times in the upload would avoid it, but not across a failover.
-- **Remains:** a primary that fails during a forward step which then stays leaves the extension to its successor, which knows only its own part of the doubt.
+- **A wrong turn:** at first nothing covered a forward step until its acceptance, so a restart during the doubt made its times restorable. The primary now stores a *tentative* exclusion of
+  the whole step, and deletes it when the doubt ends. Test: `restart_during_a_step_of_all_clocks_keeps_its_exclusion`.
+- **Remains:** if the primary changes during a forward step that is then undone, its tentative exclusion stays. Two `known_issue_*` scripts of the simulator show this and the cost.

@@ -60,6 +60,11 @@ impl Exclusion {
         store.put_object(&self.format_name(directory), Vec::new())
     }
 
+    /// Withdraws it from the partition of `directory`.
+    pub fn delete_object(self, store: &dyn ObjectStore, directory: PartitionDirectory) -> ArchiveResult<()> {
+        store.delete_objects(&[self.format_name(directory)])
+    }
+
     /// Returns whether it excludes `time`.
     pub fn contains_time(self, time: WallTime) -> bool {
         (self.start..=self.end).contains(&time)

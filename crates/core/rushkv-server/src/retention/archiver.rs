@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use rushkv_archive::{
-    ArchiveError, ArchiveProgress, ArchiveResult, Chain, Exclusion, Generation, LogName, ObjectStore,
+    ArchiveError, ArchiveProgress, ArchiveResult, Chain, Generation, LogName, ObjectStore,
     PartitionDirectory, PartitionListing, SnapshotName, SnapshotUpload, list_servers, read_store_time,
     upload_log,
 };
@@ -24,7 +24,7 @@ use rushkv_types::{ClusterId, Duration, Instant, PartitionId, ReplicaId, StoreId
 use super::archive_health::ArchiveHealth;
 use super::commit_times::CommitTimes;
 use super::tuning::archive as tuning;
-use super::write_times::WriteTimes;
+use super::write_times::{ExclusionUpdate, WriteTimes};
 
 /// The state of the uploads of one server.
 pub(crate) struct Archiver {
@@ -69,7 +69,7 @@ struct Round {
     time: WallTime,
     /// The version to upload, once the primary is confirmed.
     target_version: Option<Version>,
-    /// An exclusion was pending at `time`, and the store does not have it yet.
+    /// The exclusions had changed at `time`, and the store does not have that yet.
     needs_exclusion: bool,
 }
 
@@ -117,9 +117,9 @@ pub(crate) struct ArchiveCompletion(Outcome);
 
 enum Outcome {
     Listed(Owner, ArchiveResult<PartitionListing>),
-    ExclusionUploaded(Owner, ArchiveResult<Exclusion>),
-    /// Has the exclusion that was stored before the log object.
-    LogUploaded(Owner, Option<Exclusion>, ArchiveResult<Result<LogName, LogGap>>),
+    ExclusionUploaded(Owner, ArchiveResult<ExclusionUpdate>),
+    /// Has the exclusions that were written before the log object.
+    LogUploaded(Owner, ExclusionUpdate, ArchiveResult<Result<LogName, LogGap>>),
     SnapshotOpened(Owner, ReplicaId, StorageResult<(SnapshotId, WallTime)>),
     PageUploaded(Owner, Box<SnapshotUpload>, ArchiveResult<(usize, Option<SnapshotName>)>),
     SnapshotClosed,
@@ -214,9 +214,9 @@ impl PartitionArchive {
         });
     }
 
-    /// Uploads the pending exclusion, and then the log of `generation` after `cursor`.
+    /// Uploads the pending exclusions, and then the log of `generation` after `cursor`.
     fn submit_log_upload(
-        &self,
+        &mut self,
         scope: &mut Scope<'_>,
         store: Arc<dyn ObjectStore>,
         owner: Owner,
@@ -227,12 +227,12 @@ impl PartitionArchive {
         let log = log.and_then(Result::ok).expect("the cursor belongs to this log");
         let (commit_times, max_time) = (self.commit_times.clone(), scope.get_max_time());
         let get_max_time = move |version| commit_times.find_max_time(version).unwrap_or(max_time);
-        let (exclusion, limits) = (self.write_times.pending, (tuning::OBJECT_BYTES, get_max_time));
+        let (update, limits) = (self.write_times.start_update(), (tuning::OBJECT_BYTES, get_max_time));
         scope.submit_job(JobLane::Archive, move |engine| {
-            let result = exclusion.map_or(Ok(()), |exclusion| exclusion.upload_object(&*store, directory));
+            let result = update.write_objects(&*store, directory);
             let result =
                 result.and_then(|()| upload_log((&*store, engine), (directory, generation), &log, limits));
-            Outcome::LogUploaded(owner, exclusion, result)
+            Outcome::LogUploaded(owner, update, result)
         });
     }
 
@@ -454,6 +454,13 @@ impl Archiver {
         self.health.record_gap(scope.now);
     }
 
+    fn finish_exclusion_update(&mut self, scope: &mut Scope<'_>, owner: Owner, update: &ExclusionUpdate) {
+        self.find_archive(owner).expect("the partition is promoted").write_times.finish_update(update);
+        if let Some(exclusion) = update.permanent {
+            self.report_gap(scope, owner.partition, &exclusion.cause);
+        }
+    }
+
     /// Starts a new generation, because the promoted `partition` cannot continue one.
     fn handle_gap(&mut self, scope: &mut Scope<'_>, partition: PartitionId, cause: &dyn std::fmt::Display) {
         self.report_gap(scope, partition, cause);
@@ -519,7 +526,7 @@ impl Archiver {
                 // A later write can have the same time.
                 time: scope.get_earliest_time().min(max_time).saturating_sub(1),
                 target_version: None,
-                needs_exclusion: archive.write_times.pending.is_some(),
+                needs_exclusion: archive.write_times.needs_update(),
             }
         });
         if round.target_version.is_none() && scope.replicator.confirm_primary(partition, round.arrival) {
@@ -533,12 +540,12 @@ impl Archiver {
                 self.handle_gap(scope, partition, &LogGap::Diverged)
             }
             _ if round.needs_exclusion => {
-                let exclusion = archive.write_times.pending.expect("only its upload ends an exclusion");
+                let update = archive.write_times.start_update();
                 (archive.has_job, self.job_count) = (true, self.job_count + 1);
                 scope.submit_job(JobLane::Archive, move |_| {
                     Outcome::ExclusionUploaded(
                         owner,
-                        exclusion.upload_object(&*store, directory).map(|()| exclusion),
+                        update.write_objects(&*store, directory).map(|()| update),
                     )
                 });
             }
@@ -758,22 +765,18 @@ impl Archiver {
                 }
             }
             Outcome::ExclusionUploaded(owner, result) => {
-                if let Some((archive, exclusion)) = self.finish_round_job(scope, owner, result) {
+                if let Some((archive, update)) = self.finish_round_job(scope, owner, result) {
                     archive.round.iter_mut().for_each(|round| round.needs_exclusion = false);
-                    archive.write_times.record_upload(exclusion);
-                    self.report_gap(scope, owner.partition, &exclusion.cause);
+                    self.finish_exclusion_update(scope, owner, &update);
                 }
             }
-            Outcome::LogUploaded(owner, exclusion, result) => {
+            Outcome::LogUploaded(owner, update, result) => {
                 match self.finish_round_job(scope, owner, result) {
-                    Some((PartitionArchive { upload: Some(upload), write_times, .. }, Ok(name))) => {
+                    Some((PartitionArchive { upload: Some(upload), .. }, Ok(name))) => {
                         upload.cursor = name.cursor;
                         (upload.log_bytes, upload.log_count) =
                             (upload.log_bytes + name.byte_count, upload.log_count + 1);
-                        if let Some(exclusion) = exclusion {
-                            write_times.record_upload(exclusion);
-                            self.report_gap(scope, owner.partition, &exclusion.cause);
-                        }
+                        self.finish_exclusion_update(scope, owner, &update);
                     }
                     Some((_, Err(gap))) => self.handle_gap(scope, owner.partition, &gap),
                     _ => {}

@@ -2,12 +2,16 @@
 //!
 //! A write has the time of its partition, which is a lower bound for expiry: it lags during a doubt, and never goes back. A restore is
 //! wrong for the times between that and the true one. A step of the clocks counts as true only once the cluster has accepted it.
+//! Until then, a *tentative* exclusion covers a forward step, so that a failure of the primary cannot make those times restorable.
 
-use rushkv_archive::{Exclusion, ExclusionCause};
+use rushkv_archive::{ArchiveResult, Exclusion, ExclusionCause, ObjectStore, PartitionDirectory};
 use rushkv_clock::{Doubt, WallClock};
 use rushkv_types::{Instant, WallTime};
 
 use super::tuning::archive::MAX_TIME_ERROR_MS;
+
+/// A tentative exclusion reaches this far beyond the stepped clock, so that it is rarely replaced.
+const TENTATIVE_MARGIN_MS: u64 = 10_000;
 
 /// The first and the last time.
 type Period = (WallTime, WallTime);
@@ -30,6 +34,24 @@ struct Sample {
     misdated_period: Option<Period>,
 }
 
+/// The changes that the store needs before any further log object or progress mark.
+#[derive(Default, PartialEq, Eq)]
+pub(super) struct ExclusionUpdate {
+    pub permanent: Option<Exclusion>,
+    tentative: Option<Exclusion>,
+    obsolete: Vec<Exclusion>,
+}
+
+impl ExclusionUpdate {
+    pub fn write_objects(&self, store: &dyn ObjectStore, directory: PartitionDirectory) -> ArchiveResult<()> {
+        self.permanent
+            .iter()
+            .chain(&self.tentative)
+            .try_for_each(|each| each.upload_object(store, directory))?;
+        self.obsolete.iter().try_for_each(|each| each.delete_object(store, directory))
+    }
+}
+
 /// The misdated periods of one promoted partition.
 #[derive(Default)]
 pub(super) struct WriteTimes {
@@ -40,9 +62,12 @@ pub(super) struct WriteTimes {
     doubtful_period: Option<Period>,
     /// The latest time up to which this primary has declared the archive complete.
     marked_time: WallTime,
-    /// The period that must be stored before any further log object or progress mark.
-    pub pending: Option<Exclusion>,
+    pending: Option<Exclusion>,
     stored: Option<Exclusion>,
+    tentative: Option<Exclusion>,
+    stored_tentative: Option<Exclusion>,
+    /// The tentative exclusions that the store may have.
+    attempted: Vec<Exclusion>,
 }
 
 impl WriteTimes {
@@ -84,6 +109,20 @@ impl WriteTimes {
         if doubt == Doubt::None {
             self.doubtful_period = None;
         }
+        let local_time = clock.get_local_time(now);
+        match self.doubtful_period {
+            None => self.tentative = None,
+            Some((start, _))
+                if doubt >= Doubt::Confirmed
+                    && local_time > agreed_time + MAX_TIME_ERROR_MS
+                    && self.tentative.is_none_or(|tentative| tentative.end < local_time) =>
+            {
+                let (start, end) =
+                    (start.saturating_sub(MAX_TIME_ERROR_MS), local_time + TENTATIVE_MARGIN_MS);
+                self.tentative = Some(Exclusion { cause: ExclusionCause::WrongClock, start, end });
+            }
+            Some(_) => {}
+        }
     }
 
     /// Returns the times that a write at `now` would make wrong.
@@ -124,9 +163,36 @@ impl WriteTimes {
         self.marked_time = self.marked_time.max(time);
     }
 
-    /// Records that the store has `exclusion`, which was pending.
-    pub fn record_upload(&mut self, exclusion: Exclusion) {
-        self.stored = Some(exclusion);
-        self.pending.take_if(|pending| *pending == exclusion);
+    fn build_update(&self) -> ExclusionUpdate {
+        ExclusionUpdate {
+            permanent: self.pending,
+            tentative: self.tentative.filter(|_| self.tentative != self.stored_tentative),
+            obsolete: self
+                .attempted
+                .iter()
+                .copied()
+                .filter(|&each| ![self.tentative, self.pending, self.stored].contains(&Some(each)))
+                .collect(),
+        }
+    }
+
+    /// Returns whether the store lacks a change.
+    pub fn needs_update(&self) -> bool {
+        self.build_update() != ExclusionUpdate::default()
+    }
+
+    /// Returns the changes that the caller now writes.
+    pub fn start_update(&mut self) -> ExclusionUpdate {
+        let update = self.build_update();
+        self.attempted.extend(update.tentative.filter(|tentative| !self.attempted.contains(tentative)));
+        update
+    }
+
+    /// Records that the store has `update`.
+    pub fn finish_update(&mut self, update: &ExclusionUpdate) {
+        self.stored = update.permanent.or(self.stored);
+        self.stored_tentative = update.tentative.or(self.stored_tentative);
+        self.pending.take_if(|pending| Some(*pending) == update.permanent);
+        self.attempted.retain(|each| !update.obsolete.contains(each));
     }
 }

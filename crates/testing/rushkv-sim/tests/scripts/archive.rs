@@ -94,6 +94,11 @@ fn new_primary_continues_the_live_generation_instead_of_an_abandoned_later_one()
     });
 }
 
+/// The injector permits no fault of all clocks.
+fn shift_clocks(script: &mut Script, shift_ms: i64) {
+    script.simulation.world.clocks.iter_mut().for_each(|clock| clock.wall_offset_ms += shift_ms)
+}
+
 /// Shifts all clocks by `shift_ms` after 25 s without a write, and writes a key 3 s later. The step is undone after
 /// `duration_ms`, if given. Returns the restorable times, and the time of the write by the clocks before the step.
 fn write_during_clock_step(
@@ -101,10 +106,6 @@ fn write_during_clock_step(
     shift_ms: i64,
     duration_ms: Option<u64>,
 ) -> (Vec<TimeRange>, u64) {
-    // The injector permits no fault of all clocks.
-    let shift_clocks = |script: &mut Script, shift_ms| {
-        script.simulation.world.clocks.iter_mut().for_each(|clock| clock.wall_offset_ms += shift_ms)
-    };
     script.execute_command("SET {s}:key first");
     script.run_for(25_000);
     let (world, primary) = (&script.simulation.world, script.get_primary());
@@ -161,6 +162,37 @@ fn known_issue_backward_step_of_all_clocks_excludes_the_time_since_the_previous_
             ranges.iter().any(|range| range.contains(&(time - 10_000))),
             "a time before the step is not restorable"
         );
+    });
+}
+
+/// Cuts the power of all members for 30 s after a write during a step of 20 s, which is undone unless `is_permanent`. Returns whether
+/// the time 10 s after the write, by the clocks before the step, is restorable.
+fn restart_during_clock_step(script: &mut Script, is_permanent: bool) -> bool {
+    let (world, primary) = (&script.simulation.world, script.get_primary());
+    let time = world.clocks[primary].read_wall(world.now) + 13_000;
+    shift_clocks(script, 20_000);
+    script.run_for(3_000);
+    script.execute_command("SET {s}:key value");
+    script.run_for(1_000);
+    script.inject_fault(&script.get_members(), POWER_LOSS, 30_000);
+    shift_clocks(script, if is_permanent { 0 } else { -20_000 });
+    script.run_for(45_000);
+    let (progress, listing) = script.simulation.read_archive(PartitionId::FIRST).unwrap();
+    let ranges = listing.list_ranges(&progress);
+    assert!(*ranges.last().unwrap().end() > time, "{ranges:?}");
+    ranges.iter().any(|range| range.contains(&time))
+}
+
+#[test]
+fn restart_during_a_step_of_all_clocks_keeps_its_exclusion() {
+    run_archive_script(|script| assert!(!restart_during_clock_step(script, true)));
+}
+
+#[test]
+#[should_panic(expected = "a time after the step is not restorable")]
+fn known_issue_restart_during_a_step_that_is_undone_keeps_its_exclusion() {
+    run_archive_script(|script| {
+        assert!(restart_during_clock_step(script, false), "a time after the step is not restorable")
     });
 }
 
