@@ -61,6 +61,7 @@ The client's own fence stays. It covers dropped futures, for which no deadline h
 - Abandoning every forwarded write at its client's close dropped the writes of clients that send and close, which a test rightly requires. So the challenge states the idle time of the slot.
 - That idle time first counted the forwarder's own writes and a planned promotion, so the writes of one half-closed pipeline superseded each other. The forwarder now judges what it has seen itself.
 - Refusing all reads at an unreconciled primary stopped them for a whole lease. It is enough that every member has synced the primary's first entry.
+- We took a refused write's repetition for a mere cost. In a backlog of over 1.2 s, the refusals were no progress, and the whole flow failed.
 - The first tests of native writes passed without the fix, because the simulator's auditor has its own timeout, and its write never became uncertain.
 
 ## Costs
@@ -76,5 +77,6 @@ The client's own fence stays. It covers dropped futures, for which no deadline h
 - A stop of both of the primary's clocks extends a deadline until a peer or the manager shows it. A stop of the forwarder's clock shortens the age of a close.
 - A long write that has started before its deadline, such as a script, can be passed by reads of other clients until it is logged.
 - A call that fails before its deadline has only the client's fence: a dropped future, a refusal after an unanswered attempt, or an `RKV.ONCE` that the proxy fails because a plain write waits behind it.
+- The writes of a proxy's flow with a backlog of 256 KiB have no deadline, because it failed bulk loads. See `bugs/0.4.0-D12-write-deadlines-fail-bulk-loads.md`.
 - A hedged or spread read at a backup does not wait for an uncertain write.
 - A flush still has the wall clock expiry of its exactly-once record. It can only refuse, as the testers saw after a correction of clocks that were an hour ahead.

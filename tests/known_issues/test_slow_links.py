@@ -76,6 +76,23 @@ class SlowLinkTest(unittest.TestCase):
         value = second.execute_command("GET", "key")
         self.assertNotEqual(value, b"earlier", "the uncertain write has overwritten a later one")
 
+    @known_issue("the uncertain write has overwritten a later one")
+    def test_uncertain_large_write_of_a_proxy_does_not_pass_a_write_of_another_proxy(self) -> None:
+        cluster, release = self.start_relayed_cluster(), threading.Event()
+        self.addCleanup(release.set)
+        addresses = [self.enterContext(cluster.run_proxy()).address for _ in range(2)]
+        first, second = (self.enterContext(contextlib.closing(Connection(each))) for each in addresses)
+        wait_until(lambda: first.execute_command("SET", "key", "initial") == b"OK", "the first write")
+        self.enterContext(
+            patch.object(self, "delay_data", lambda data: b"earlier" in data and release.wait())
+        )
+        first.execute_command("SET", "key", "earlier" * 50_000)
+        wait_until(lambda: second.execute_command("SET", "key", "later") == b"OK", "the later write")
+        release.set()
+        time.sleep(1)
+        size = second.execute_command("STRLEN", "key")
+        self.assertNotEqual(size, 350_000, "the uncertain write has overwritten a later one")
+
     @known_issue("copies start again|primaries change|writes fail")
     def test_saturated_links_cause_no_failover_aborted_copy_or_failed_write(self) -> None:
         cluster = self.enterContext(DevCluster(4, 16, ["--server-option=memory=256MiB"]))

@@ -4,6 +4,8 @@
 //! slab index with a generation that changes at each attempt, which invalidates late replies and leftover
 //! queue entries without a search.
 
+use std::collections::BTreeMap;
+
 use rushkv_commands::{Pop, encode_pop_with_receipt};
 use rushkv_resp::native::{Batch, Envelope, ReadMode, Tag};
 use rushkv_types::{Duration, Epoch, Instant, Slot, Version};
@@ -20,6 +22,8 @@ const RETAINED_BUFFER_BYTES: usize = 1024;
 /// In a server's queue, a call lets this many later ones pass it for each full [`LARGE_CALL_BYTES`] of its size.
 const PASSING_CALL_COUNT: u64 = 16 << 10;
 pub(super) const LARGE_CALL_BYTES: usize = 256 << 10;
+/// A smaller write does not count toward the backlog of its flow, and so needs no update of a map.
+const MIN_BACKLOG_CALL_BYTES: usize = 256;
 
 /// What an unfinished call is waiting for.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -88,6 +92,8 @@ pub(super) struct CallState {
     /// The number of calls that were submitted before this one, without the unfinished ones of other flows.
     pub submission_index: u64,
     pub flow_id: Option<u64>,
+    /// Its part of [`CallTable::get_backlog_bytes`].
+    backlog_bytes: usize,
     /// Assigned when a write is first routed.
     pub envelope: Option<Envelope>,
     /// Differs from [`ReadMode::Primary`] while `server` is a backup.
@@ -143,6 +149,8 @@ pub(super) struct CallTable<Token> {
     /// The number of calls that the client itself owns.
     internal_count: usize,
     request_bytes: usize,
+    /// By flow id. No value is zero.
+    backlog_bytes: BTreeMap<u64, usize>,
     submission_count: u64,
 }
 
@@ -157,6 +165,7 @@ impl<Token> CallTable<Token> {
             sharing_count: 0,
             internal_count: 0,
             request_bytes: 0,
+            backlog_bytes: BTreeMap::new(),
             submission_count: 0,
         }
     }
@@ -195,6 +204,12 @@ impl<Token> CallTable<Token> {
         self.request_bytes
     }
 
+    /// Returns the total size of the unfinished writes of the flow `id` that have at least [`MIN_BACKLOG_CALL_BYTES`].
+    #[inline]
+    pub fn get_backlog_bytes(&self, id: u64) -> usize {
+        self.backlog_bytes.get(&id).copied().unwrap_or(0)
+    }
+
     pub fn insert_call(
         &mut self,
         request: &Request<'_>,
@@ -223,7 +238,15 @@ impl<Token> CallTable<Token> {
         buffer.extend_from_slice(request.watches.as_bytes());
         buffer.extend_from_slice(request.commands);
         self.request_bytes += buffer.len();
+        let backlog_bytes = match request.flow {
+            Some(flow) if request.is_write && buffer.len() >= MIN_BACKLOG_CALL_BYTES => {
+                *self.backlog_bytes.entry(flow.id).or_default() += buffer.len();
+                buffer.len()
+            }
+            _ => 0,
+        };
         entry.call = CallState {
+            backlog_bytes,
             request: buffer,
             watch_bytes: request.watches.as_bytes().len() as u32,
             watch_version: request.watch_version.map(Version),
@@ -324,6 +347,14 @@ impl<Token> CallTable<Token> {
         let sharing_tokens = std::mem::take(&mut entry.sharing_tokens);
         self.sharing_count -= sharing_tokens.len();
         self.request_bytes -= entry.call.request.len();
+        if entry.call.backlog_bytes > 0 {
+            let id = entry.call.flow_id.expect("a write keeps its flow");
+            let backlog_bytes = self.backlog_bytes.get_mut(&id).expect("the flow has a backlog");
+            *backlog_bytes -= entry.call.backlog_bytes;
+            if *backlog_bytes == 0 {
+                self.backlog_bytes.remove(&id);
+            }
+        }
         entry.call.request.clear();
         entry.call.guard = None;
         if entry.call.request.capacity() > RETAINED_BUFFER_BYTES {

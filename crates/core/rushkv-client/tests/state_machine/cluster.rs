@@ -52,6 +52,8 @@ pub struct Server {
     pub routes: Vec<(Epoch, usize)>,
     pub connect_count: usize,
     pub call_count: usize,
+    /// That of the latest `Deadline` frame.
+    pub write_deadline: Duration,
 }
 
 #[derive(Default)]
@@ -284,7 +286,8 @@ impl Cluster {
         for frame in frames {
             match frame {
                 ClientFrame::Call(call) => self.execute_call(server_index, call, &mut output),
-                ClientFrame::Shed(_) | ClientFrame::Deadline(_) => {}
+                ClientFrame::Shed(_) => {}
+                ClientFrame::Deadline(deadline) => self.servers[server_index].write_deadline = deadline,
                 ClientFrame::Unsubscribe => connection.is_subscribed = false,
                 ClientFrame::Ping => native::write_pong(&mut output, wall_time, self.feature_version),
                 ClientFrame::Subscribe | ClientFrame::SubscribeMembers => {

@@ -58,6 +58,32 @@ fn backlog_outlasts_the_reply_timeout_while_its_flow_gets_replies() {
 }
 
 #[test]
+fn write_has_a_deadline_unless_its_flow_has_a_large_backlog() {
+    let mut cluster = start_cluster(&FenceTable::default());
+    let slot = get_slot_range(PartitionId(2), PARTITION_COUNT).start;
+    // Each case lists the flow ids and sizes of its writes, and whether the last one has a deadline.
+    for (writes, has_deadline) in [
+        (&[(1, 1_000_000)][..], false),
+        (&[(1, 100_000), (1, 100_000)], true),
+        (&[(1, 100_000), (1, 100_000), (1, 100_000), (1, 1)], false),
+        (&[(1, 1_000_000), (2, 1)], true),
+    ] {
+        for &(id, size) in writes {
+            let (flow, commands) = (Some(Flow { id, call_count: 0 }), format!("2 {}", "x".repeat(size)));
+            let commands = commands.as_bytes();
+            cluster.submit_request(Request { slot, is_write: true, flow, commands, ..Request::default() });
+        }
+        cluster.advance_time(100);
+        assert!(cluster.results.iter().all(|result| matches!(result, Some(Ok(_)))));
+        assert_eq!(
+            cluster.servers[2].write_deadline < Duration::from_secs(3_600),
+            has_deadline,
+            "{writes:?}"
+        );
+    }
+}
+
+#[test]
 fn calls_of_all_clients_that_share_a_fence_wait_for_it() {
     let fences = FenceTable::default();
     let [mut writer, mut reader] = [(); 2].map(|()| start_cluster(&fences));
