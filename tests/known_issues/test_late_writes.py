@@ -1,6 +1,7 @@
 """Uncertain or abandoned writes that take effect after a later command of another process."""
 
 import contextlib
+import socket
 import time
 import unittest
 
@@ -34,6 +35,29 @@ class LateWriteTest(unittest.TestCase):
         self.assertFalse(
             is_acknowledged and value == b"earlier", "the closed client has overwritten a later write"
         )
+
+    @known_issue("the closed client has overwritten a later write")
+    def test_write_of_a_closed_client_of_the_proxy_does_not_follow_that_of_a_half_closed_one(self) -> None:
+        for _ in range(8):
+            earlier, later = (
+                self.enterContext(contextlib.closing(Connection(self.proxy.address))) for _ in range(2)
+            )
+            for connection in (earlier, later):
+                connection.execute_command("GET", "key")
+            with self.proxy.keep_frozen():
+                time.sleep(0.02)
+                earlier.send_commands([("SET", "key", "earlier")])
+                earlier.close()
+                time.sleep(0.1)
+                later.send_commands([("SET", "key", "later")])
+                later.socket.shutdown(socket.SHUT_WR)
+                time.sleep(0.1)
+            is_acknowledged = later.read_reply() == b"OK"
+            time.sleep(0.2)
+            value = self.direct.execute_command("GET", "key")
+            self.assertFalse(
+                is_acknowledged and value == b"earlier", "the closed client has overwritten a later write"
+            )
 
     @known_issue("the uncertain script has taken effect after a read")
     def test_read_does_not_pass_an_uncertain_script_that_is_running(self) -> None:

@@ -151,6 +151,13 @@ impl Session {
                 Err(INPUT_ENDED_ERROR.into())
             }
             Ok(command)
+                if matches!(command.spec.name, "flushall" | "flushdb")
+                    && self.is_authenticated()
+                    && !self.write_order.admit_flush(self.state.id) =>
+            {
+                Err(INPUT_ENDED_ERROR.into())
+            }
+            Ok(command)
                 if command.is_write()
                     && self.is_authenticated()
                     && !command

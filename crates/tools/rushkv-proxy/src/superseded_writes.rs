@@ -18,6 +18,9 @@ const TAG_SHIFT: u32 = TIME_BITS + 16;
 const MAX_TICK_DURATION: Duration = Duration::from_millis(10);
 
 static ENTRIES: [AtomicU64; ENTRY_COUNT] = [const { AtomicU64::new(0) }; ENTRY_COUNT];
+/// The latest write of any key and the latest flush, each as a time above 16 bits of the connection id.
+static LATEST_WRITE: AtomicU64 = AtomicU64::new(0);
+static LATEST_FLUSH: AtomicU64 = AtomicU64::new(0);
 
 /// The writes of one connection.
 #[derive(Default)]
@@ -33,11 +36,34 @@ fn convert_time(time: Instant) -> u64 {
     time.0 >> 16
 }
 
+/// Returns whether `record` has a time after `ended_at`, and another connection than `id`.
+fn has_later_record(record: &AtomicU64, id: u16, ended_at: Instant) -> bool {
+    let value = record.load(Ordering::Relaxed);
+    value as u16 != id && value >> u16::BITS > convert_time(ended_at)
+}
+
 impl WriteOrder {
     /// Records that the input has ended at `now`, behind bytes of `input_age`.
     pub fn record_input_end(&mut self, input_age: Duration, now: Instant) {
         let input_age = input_age.saturating_sub(MAX_TICK_DURATION);
         self.ended_at.get_or_insert(Instant::ZERO + (now - (Instant::ZERO + input_age)));
+    }
+
+    /// Updates `record` at most once per unit of time, because all threads share its cache line.
+    #[inline]
+    fn update_record(&self, record: &AtomicU64, id: u16) {
+        if convert_time(self.now) > record.load(Ordering::Relaxed) >> u16::BITS {
+            record.fetch_max(convert_time(self.now) << u16::BITS | u64::from(id), Ordering::Relaxed);
+        }
+    }
+
+    /// Returns whether the connection `id` may flush, and records that unless its input has ended.
+    pub fn admit_flush(&self, id: u64) -> bool {
+        let Some(ended_at) = self.ended_at else {
+            self.update_record(&LATEST_FLUSH, id as u16);
+            return true;
+        };
+        !has_later_record(&LATEST_WRITE, id as u16, ended_at)
     }
 
     /// Returns whether the connection `id` may write `key`, and records that unless its input has ended.
@@ -48,8 +74,12 @@ impl WriteOrder {
         let Some(ended_at) = self.ended_at else {
             let value = tag << TAG_SHIFT | u64::from(id) << TIME_BITS | convert_time(self.now) & TIME_MASK;
             entry.store(value, Ordering::Relaxed);
+            self.update_record(&LATEST_WRITE, id);
             return true;
         };
+        if has_later_record(&LATEST_FLUSH, id, ended_at) {
+            return false;
+        }
         let value = entry.load(Ordering::Relaxed);
         let elapsed = value.wrapping_sub(convert_time(ended_at)) & TIME_MASK;
         // Another thread may have a slightly later clock reading.
@@ -76,5 +106,10 @@ mod tests {
         let results =
             ["earlier", "{later}:b", "own", "other"].map(|key| order.admit_write(2, key.as_bytes()));
         assert_eq!(results, [true, false, true, true]);
+        // The records of flushes are global, so a parallel test would disturb this one.
+        assert_eq!([1, 3].map(|id| order.admit_flush(id)), [true, false]);
+        assert!(create_order(900).admit_flush(1) && order.admit_write(2, b"other"));
+        assert!(create_order(1_200).admit_flush(1));
+        assert_eq!([1, 2].map(|id| order.admit_write(id, b"other")), [true, false]);
     }
 }
