@@ -70,7 +70,7 @@ enum Message<'a> {
         reply_address: &'a str,
         partition: PartitionId,
         challenge: u64,
-        /// The time since the arrival of the latest write of the partition.
+        /// The time since the arrival of the latest write of the partition that the recipient does not know.
         idle_duration: Duration,
     },
     ChallengeAnswer {
@@ -404,20 +404,31 @@ impl Server {
         challenge: u64,
     ) {
         let slots = rushkv_types::get_slot_range(partition, self.replicator.get_map().get_partition_count());
-        let idle_duration = self.now - self.superseded_writes.find_latest_arrival(partition, slots, None);
-        let reply_address = &self.settings.replication.info.peer_address;
-        let message = Message::Challenge { request_id, reply_address, partition, challenge, idle_duration };
         let address = self.forwarded_scans.reply_addresses[&request_id].clone();
+        let reply_address = &self.settings.replication.info.peer_address;
+        // The requesting server judges the writes that it knows, because it alone can exclude those of the same connection.
+        let idle_duration = match address == *reply_address {
+            true => Duration::MAX,
+            false => self.now - self.superseded_writes.find_latest_arrival(partition, slots, Some(&address)),
+        };
+        let message = Message::Challenge { request_id, reply_address, partition, challenge, idle_duration };
         self.deliver_frame(host, &address, &encode_frame(FrameKind::KeyScan, &message));
     }
 
     /// Returns whether the flush `request_id` has no reply, and its client cannot have closed and then written to a primary that
-    /// has executed no write for `idle_duration`.
+    /// has executed no write that is unknown to this server for `idle_duration`.
     fn may_flush_start(&self, request_id: u64, idle_duration: Duration) -> bool {
-        self.forwarded_scans.find_requester(request_id).is_some_and(|id| {
-            self.clients.get_connection(id).is_some_and(|connection| connection.task.is_some())
-                && !self.superseded_writes.is_forwarded_write_superseded(id, idle_duration, self.now)
-        })
+        let Some(&SentRequest { connection: id, partition, .. }) =
+            self.forwarded_scans.sent_requests.get(&request_id)
+        else {
+            return false;
+        };
+        let slots = rushkv_types::get_slot_range(partition, self.replicator.get_map().get_partition_count());
+        let own_address = &self.settings.replication.info.peer_address;
+        let arrival = self.superseded_writes.find_other_arrival(id, partition, slots, own_address);
+        let idle_duration = idle_duration.min(self.now - arrival);
+        self.clients.get_connection(id).is_some_and(|connection| connection.task.is_some())
+            && !self.superseded_writes.is_forwarded_write_superseded(id, idle_duration, self.now)
     }
 
     /// Sends a new `token` to the servers that may execute the page at its `position`.

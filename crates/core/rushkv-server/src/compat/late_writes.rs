@@ -307,7 +307,7 @@ impl Server {
         } else if !origin.is_ordered() {
             return false;
         } else if self.superseded_writes.is_superseded(request) {
-            "has executed a later write of the key since the input ended"
+            "may have executed a later write of the key since the input ended"
         } else {
             match self.clients.get_connection(origin.connection) {
                 Some(connection) if connection.refuses_writes => {

@@ -17,6 +17,7 @@ use rushkv_types::{
 
 use crate::executor::request::{Destination, Operation, Request, RequestHeader};
 use crate::forwarding::tunnel::is_tunnel;
+use crate::frontend::clients::PEER_CONNECTION_ID;
 
 /// From this many recorded hash keys on, all writes of the ended connections count as superseded.
 const MAX_KEY_COUNT: usize = 1 << 18;
@@ -53,6 +54,32 @@ impl Arrivals {
     }
 }
 
+/// The latest time in [`SupersededWrites::slot_arrivals`] with its connection, and the latest one of any other connection.
+#[derive(Default)]
+struct LatestWriter {
+    id: ConnectionId,
+    own_at: Instant,
+    other_at: Instant,
+}
+
+impl LatestWriter {
+    #[inline]
+    fn record_arrival(&mut self, id: ConnectionId, time: Instant) {
+        if id == self.id {
+            self.own_at = self.own_at.max(time);
+        } else if time >= self.own_at {
+            *self = Self { id, own_at: time, other_at: self.own_at };
+        } else {
+            self.other_at = self.other_at.max(time);
+        }
+    }
+
+    /// Returns the latest arrival from another connection than `id`.
+    fn get_other_arrival(&self, id: ConnectionId) -> Instant {
+        if id == self.id { self.other_at } else { self.own_at }
+    }
+}
+
 /// The order between the ends of inputs and the arrivals of writes. Its times are only compared.
 #[derive(Default)]
 pub(crate) struct SupersededWrites {
@@ -66,6 +93,7 @@ pub(crate) struct SupersededWrites {
     flush_arrivals: Arrivals,
     /// For each slot, the latest arrival of a write that is no flush.
     slot_arrivals: Vec<Instant>,
+    latest_writer: LatestWriter,
     /// The forwarder and the time of the latest forwarded write of a slot. `slot_arrivals` lacks it and the preceding ones of that
     /// forwarder, which alone knows which of them belong to one client.
     forwarded_writes: BTreeMap<Slot, (Address, Instant)>,
@@ -133,14 +161,17 @@ impl SupersededWrites {
     #[inline]
     pub(crate) fn record_attempt(&mut self, header: &RequestHeader) {
         if header.operation != Operation::Clear && !is_tunnel(header.origin.connection) {
-            self.record_slot_arrival(header.slot, self.compute_arrivals(header, header.received_at));
+            let arrivals = self.compute_arrivals(header, header.received_at);
+            self.record_slot_arrival(header.origin.connection, header.slot, arrivals);
         }
     }
 
     #[inline]
-    fn record_slot_arrival(&mut self, slot: Slot, arrivals: Arrivals) {
+    fn record_slot_arrival(&mut self, id: ConnectionId, slot: Slot, arrivals: Arrivals) {
+        let arrival = arrivals.open_at.max(arrivals.ended_at);
         let time = &mut self.slot_arrivals[usize::from(slot)];
-        *time = arrivals.open_at.max(arrivals.ended_at).max(*time);
+        *time = arrival.max(*time);
+        self.latest_writer.record_arrival(id, arrival);
     }
 
     #[inline]
@@ -183,7 +214,7 @@ impl SupersededWrites {
         if let Some((address, open_at)) = self.forwarded_writes.insert(slot, (forwarder, now))
             && address != self.forwarded_writes[&slot].0
         {
-            self.record_slot_arrival(slot, Arrivals { open_at, ..Arrivals::default() });
+            self.record_slot_arrival(PEER_CONNECTION_ID, slot, Arrivals { open_at, ..Arrivals::default() });
         }
     }
 
@@ -204,12 +235,39 @@ impl SupersededWrites {
         slots: Range<Slot>,
         forwarder: Option<&str>,
     ) -> Instant {
+        self.find_slot_arrival(slots.clone()).max(self.find_remote_arrival(partition, slots, forwarder))
+    }
+
+    /// Like [`Self::find_latest_arrival`], but without the writes of the connection `id` of this server, which has `own_address`.
+    pub(crate) fn find_other_arrival(
+        &self,
+        id: ConnectionId,
+        partition: PartitionId,
+        slots: Range<Slot>,
+        own_address: &str,
+    ) -> Instant {
+        let slot_arrival =
+            self.find_slot_arrival(slots.clone()).min(self.latest_writer.get_other_arrival(id));
+        slot_arrival.max(self.find_remote_arrival(partition, slots, Some(own_address)))
+    }
+
+    fn find_slot_arrival(&self, slots: Range<Slot>) -> Instant {
+        slots.map(|slot| self.slot_arrivals[usize::from(slot)]).fold(Instant::ZERO, Instant::max)
+    }
+
+    /// Returns the latest time of the forwarded writes of `slots` and the promotion of `partition` that `forwarder` does not know.
+    fn find_remote_arrival(
+        &self,
+        partition: PartitionId,
+        slots: Range<Slot>,
+        forwarder: Option<&str>,
+    ) -> Instant {
         let forwarded_writes =
-            self.forwarded_writes.range(slots.clone()).map(|(_, (address, time))| (Some(&**address), time));
+            self.forwarded_writes.range(slots).map(|(_, (address, time))| (Some(&**address), time));
         let promotion = self.promotions.get(&partition).map(|(address, time)| (address.as_deref(), time));
         let is_unknown = |(address, _): &(Option<&str>, _)| forwarder.is_none() || *address != forwarder;
         let times = forwarded_writes.chain(promotion).filter(is_unknown).map(|(_, &time)| time);
-        times.chain(slots.map(|slot| self.slot_arrivals[usize::from(slot)])).fold(Instant::ZERO, Instant::max)
+        times.fold(Instant::ZERO, Instant::max)
     }
 
     /// Returns whether this server knows of a write of `slot` that may have arrived after the end of the input of the connection `id`.
@@ -235,7 +293,9 @@ impl SupersededWrites {
     pub(crate) fn is_superseded(&self, request: &Request<'_>) -> bool {
         let Some(end) = self.input_ends.get(&request.header.origin.connection) else { return false };
         let is_flush = request.header.operation == Operation::Clear;
-        (if is_flush { self.any_arrivals } else { self.flush_arrivals }).follows_end(end)
+        // This server has not seen the writes of an earlier primary.
+        self.promotions.get(&request.header.partition).is_some_and(|&(_, time)| time >= end.earliest_at)
+            || (if is_flush { self.any_arrivals } else { self.flush_arrivals }).follows_end(end)
             || iter_key_hashes(request)
                 .any(|hash| self.key_arrivals.get(&hash).is_some_and(|arrivals| arrivals.follows_end(end)))
     }

@@ -441,3 +441,37 @@ fn later_write_waits_for_one_whose_client_has_just_ended_its_input() {
         assert_eq!([closed, closed, open].map(|session| script.read_session_text(session)), ["1", "2", "3"]);
     });
 }
+
+#[test]
+fn own_write_of_a_half_closed_connection_does_not_supersede_its_flush() {
+    // A backup forwards the write behind a script.
+    for (member_index, prefix) in [(0, "PING"), (1, "EVAL_RO return(1) 1 {a}")] {
+        let mut script = Script::start_cluster(1, |_| {});
+        script.run_for(3_000);
+        let session = script.open_session(script.get_members()[member_index]);
+        script.send_lines(session, &format!("{prefix}\nSET {{a}} 1\nFLUSHALL"));
+        script.simulation.world.shut_down_client_output(session);
+        script.read_session_text(session);
+        assert_eq!([(); 2].map(|()| script.read_session_text(session)), ["OK"; 2], "{prefix}");
+    }
+}
+
+#[test]
+fn promoted_backup_does_not_apply_the_write_of_a_half_closed_connection_behind_a_later_one() {
+    let mut script = Script::start_cluster(1, |_| {});
+    script.run_for(3_000);
+    let [primary, backups @ ..] = script.get_members();
+    let (open, sessions) = (script.open_session(primary), backups.map(|backup| script.open_session(backup)));
+    // Each count takes a round trip to the primary, and delays the write.
+    script.impair_link(&backups, &[primary], rushkv_sim::driver::LinkEffect::DelayMs(10), 100);
+    for session in sessions {
+        script.send_lines(session, &format!("{}SET {{a}} old", "RKV.DBSIZE\n".repeat(5)));
+        script.simulation.world.shut_down_client_output(session);
+    }
+    script.run_for(3);
+    assert_eq!(script.execute_in_session(open, "SET {a} new"), "OK");
+    script.inject_fault(&[primary], crate::harness::CRASH, 10_000);
+    script.run_for(5_000);
+    let reader = script.open_session(script.get_primary());
+    assert_eq!(script.execute_in_session(reader, "GET {a}"), "new");
+}
