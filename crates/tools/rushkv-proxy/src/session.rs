@@ -139,34 +139,28 @@ impl Session {
         (count, offset)
     }
 
+    /// Returns false if `command` is a write or a flush that the end of the input forbids.
+    #[inline]
+    fn admit_command(&self, command: Command<'_>) -> bool {
+        let is_flush = matches!(command.spec.name, "flushall" | "flushdb");
+        if !is_flush && !command.is_write() {
+            return true;
+        }
+        if self.refuses_writes || !self.is_authenticated() {
+            return !self.refuses_writes;
+        }
+        match is_flush {
+            true => self.write_order.admit_flush(self.state.id),
+            false => command.get_keys().iter().all(|key| self.write_order.admit_write(self.state.id, key)),
+        }
+    }
+
     /// Adds the request in `frame` to the pipeline, unless it is exclusive.
     pub fn dispatch_request(&mut self, frame: &[u8]) -> Dispatch {
         let mut arguments = Arguments::new();
         append_arguments(&mut arguments, frame);
         let result = match resolve_command(&arguments) {
-            Ok(command)
-                if self.refuses_writes
-                    && (command.is_write() || matches!(command.spec.name, "flushall" | "flushdb")) =>
-            {
-                Err(INPUT_ENDED_ERROR.into())
-            }
-            Ok(command)
-                if matches!(command.spec.name, "flushall" | "flushdb")
-                    && self.is_authenticated()
-                    && !self.write_order.admit_flush(self.state.id) =>
-            {
-                Err(INPUT_ENDED_ERROR.into())
-            }
-            Ok(command)
-                if command.is_write()
-                    && self.is_authenticated()
-                    && !command
-                        .get_keys()
-                        .iter()
-                        .all(|key| self.write_order.admit_write(self.state.id, key)) =>
-            {
-                Err(INPUT_ENDED_ERROR.into())
-            }
+            Ok(command) if !self.admit_command(command) => Err(INPUT_ENDED_ERROR.into()),
             Ok(command)
                 if self.is_authenticated()
                     && !self.state.is_queuing()
