@@ -21,8 +21,8 @@ The new offset is `max(now in µs, last known version + µs since its write + 2^
 | The handled epoch in the low bits of the offset | Needs no load, but an offset of 0.4.0 can match by chance |
 | **A hidden key with the handled epoch** | Chosen. A new primary of a partition that has ever been recovered reads it before its first write |
 
-What remains needs two faults: a lost part that had itself raised the offset, together with a wrong clock or with a second raise within 19 hours. An archive, and a backup of 0.4.0,
-record no key version, so their time in µs stands for it. At feature version 0, payloads have no offset.
+What remains needs two faults: a lost part that had itself raised the offset, together with a wrong clock or with a second raise within 19 hours. A backup of 0.4.0
+records no key version, so its time in µs stands for it. For an archive, that time or the highest version of an archived key does. At feature version 0, payloads have no offset.
 
 ## Exactly-once records
 

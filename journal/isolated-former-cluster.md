@@ -16,4 +16,10 @@ acknowledged after T, and it never reaches the standby.
 The order of two promotions has the same limit. If no message has passed between them, only the wall clocks can order them. A difference of the clocks that exceeds the time between the promotions
 keeps the earlier one active. `standby lost` then prints the writes of the other.
 
+**Objections of a reviewing tester (a model), both accepted and open.**
+
+- The argument needs a complete cut, and the reported bug had none. `standby promote --address FORMER --standby NEW` ignores `--address`, so without `replicate` a reachable former cluster keeps serving.
+  Neither reason of the table's third row applies: no `replicate` runs, and the command names the cluster. The command could try to supersede that side within a timeout, and print the result.
+- Only the clocks can order two promotions, but nothing forces an automatic choice. Close generations could stay `conflicting` for the operator.
+
 The test `known_issue_isolated_former_side_stops_after_a_promotion` shows the first case.

@@ -160,6 +160,8 @@ pub struct ActivationPoint {
     pub cursor: LogCursor,
     /// The generation at that point. A later promotion raises only that of the record.
     pub generation: u64,
+    /// The side was a standby until that point, so it has no earlier write that the other side lacks.
+    pub was_standby: bool,
 }
 
 /// What a server keeps of the earlier records of a partition. It is stored as an extension of the current one.
@@ -182,7 +184,9 @@ impl ControlHistory {
     /// Records that `new` replaces `old` in the entry after `cursor`.
     pub fn record_change(&mut self, old: Option<&ControlRecord>, new: &ControlRecord, cursor: LogCursor) {
         let Some(old) = old else { return };
-        let create_point = |cursor, generation| Some(ActivationPoint { cursor, generation });
+        let create_point = |cursor, generation| {
+            Some(ActivationPoint { cursor, generation, was_standby: old.role != Role::Sealed })
+        };
         self.activation = match (&old.role, &new.role) {
             (_, role) if !role.is_source() && *role != Role::Superseded => None,
             // Release 0.4.0 stores no history.
@@ -191,7 +195,7 @@ impl ControlHistory {
             }
             // The other side still lacks the writes that preceded the supersession.
             (Role::Superseded, Role::Active(_)) => {
-                self.activation.and_then(|point| create_point(point.cursor, new.generation))
+                self.activation.map(|point| ActivationPoint { generation: new.generation, ..point })
             }
             (role, Role::Active(_)) if !matches!(role, Role::Active(_)) => {
                 create_point(cursor, new.generation)

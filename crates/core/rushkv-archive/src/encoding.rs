@@ -28,7 +28,7 @@ pub(crate) fn put_value(store: &dyn ObjectStore, name: &str, value: &impl Serial
 }
 
 /// Returns the compressed value in the `bytes` of the object `name`, which must exist and be intact.
-pub(crate) fn verify_object<'a>(name: &str, bytes: Option<&'a [u8]>) -> ArchiveResult<&'a [u8]> {
+fn verify_object<'a>(name: &str, bytes: Option<&'a [u8]>) -> ArchiveResult<&'a [u8]> {
     let bytes = bytes.ok_or_else(|| ArchiveError::Damaged(format!("{name} is missing")))?;
     match bytes.split_last_chunk().filter(|(body, checksum)| compute_checksum(name, body) == **checksum) {
         Some(([FORMAT_VERSION, frame @ ..], _)) => Ok(frame),

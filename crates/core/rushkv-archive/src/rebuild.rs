@@ -2,14 +2,14 @@
 
 use std::collections::BTreeMap;
 
-use rushkv_store::WriteApplier;
+use rushkv_store::{WriteApplier, find_max_key_version};
 use rushkv_types::feed::FeedWrite;
 use rushkv_types::storage::Engine;
 use rushkv_types::{ReplicaId, Version, WallTime, compute_slot, get_hash_key};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
-use crate::encoding::{decode_object, verify_object};
+use crate::encoding::decode_object;
 use crate::upload::Manifest;
 use crate::{
     ArchiveError, ArchiveProgress, ArchiveResult, Chain, Exclusion, ExclusionCause, Generation, LogName,
@@ -63,6 +63,8 @@ pub struct RestoreEnd {
 /// The objects that restore one partition.
 #[derive(Clone, Debug)]
 pub struct RestorePlan {
+    /// The highest version of a key in the objects. Only [`PartitionListing::find_intact_plan`] sets it.
+    pub max_key_version: Version,
     directory: PartitionDirectory,
     /// Has only the log objects that may hold a write up to `time` and `max_version`.
     pub chain: Chain,
@@ -132,7 +134,11 @@ impl PartitionListing {
         loop {
             let error = match plan.verify_objects(store, selection) {
                 Err(error @ ArchiveError::Damaged(_)) => first_error.get_or_insert(error).clone(),
-                result => return result.map(|byte_count| (plan, byte_count)),
+                result => {
+                    return result.map(|(byte_count, max_key_version)| {
+                        (RestorePlan { max_key_version, ..plan }, byte_count)
+                    });
+                }
             };
             self.snapshots.retain(|name| *name != plan.chain.snapshot);
             self.incomplete_snapshots.retain(|name| *name != plan.chain.snapshot);
@@ -197,7 +203,7 @@ impl PartitionListing {
         };
         chain.logs.truncate(chain.logs.iter().position(is_last).map_or(usize::MAX, |index| index + 1));
         let max_version = max_version.min(chain.get_cursor().entry.version);
-        RestorePlan { directory: self.directory, chain, time, max_version }
+        RestorePlan { max_key_version: Version::NONE, directory: self.directory, chain, time, max_version }
     }
 }
 
@@ -251,15 +257,27 @@ impl RestorePlan {
         self.chain.logs.iter().map(|log| (self.directory.format_log(log), log.byte_count))
     }
 
-    /// Checks that every object for `selection` is intact, and returns their size.
-    pub fn verify_objects(&self, store: &dyn ObjectStore, selection: &KeySelection) -> ArchiveResult<usize> {
-        let mut byte_count = 0;
-        visit_objects(
-            store,
-            self.list_pages(store, selection)?.into_iter().chain(self.iter_logs()),
-            |name, bytes| verify_object(name, bytes).map(|frame| byte_count += frame.len()),
-        )?;
-        Ok(byte_count)
+    /// Checks that every object for `selection` is intact, and returns their size and the highest version of a key in them.
+    pub fn verify_objects(
+        &self,
+        store: &dyn ObjectStore,
+        selection: &KeySelection,
+    ) -> ArchiveResult<(usize, Version)> {
+        let (mut byte_count, mut max_key_version) = (0, Version::NONE);
+        let mut record_versions = |mutations: &[u8]| -> ArchiveResult<()> {
+            max_key_version = max_key_version.max(find_max_key_version(mutations)?);
+            Ok(())
+        };
+        visit_objects(store, self.list_pages(store, selection)?, |name, bytes| {
+            byte_count += bytes.map_or(0, <[u8]>::len);
+            record_versions(&decode_object::<ByteBuf>(name, bytes)?)
+        })?;
+        visit_objects(store, self.iter_logs(), |name, bytes| {
+            byte_count += bytes.map_or(0, <[u8]>::len);
+            let writes = decode_object::<Vec<FeedWrite>>(name, bytes)?;
+            writes.iter().try_for_each(|write| record_versions(&write.mutations))
+        })?;
+        Ok((byte_count, max_key_version))
     }
 
     /// Writes the keys of `selection` to the empty `replica` of `engine`, and returns the version of their last write.

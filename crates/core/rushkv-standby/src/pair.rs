@@ -128,12 +128,16 @@ impl PairStatus {
 
     /// Returns the point in the log of the superseded `side` after which the other side lacks its writes, if it is known.
     pub fn find_lost_position(&self, side: Side) -> Option<ReplicaPosition> {
+        let activation = self.get_status(side)?.details.history.activation;
+        // The other side keeps the position of its promotion when `side` is attached again.
+        let is_outdated = |position: ReplicaPosition| {
+            let get_rank = |cursor: LogCursor| (cursor.recovery_epoch, cursor.entry.version);
+            activation
+                .is_some_and(|point| point.was_standby && get_rank(point.cursor) > get_rank(position.cursor))
+        };
         match self.find_record(side.get_other())?.role {
-            Role::Active(Activation::Promotion(Some(position))) => Some(position),
-            _ => Some(ReplicaPosition {
-                cursor: self.get_status(side)?.details.history.activation?.cursor,
-                time: 0,
-            }),
+            Role::Active(Activation::Promotion(Some(position))) if !is_outdated(position) => Some(position),
+            _ => Some(ReplicaPosition { cursor: activation?.cursor, time: 0 }),
         }
     }
 

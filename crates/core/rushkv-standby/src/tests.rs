@@ -169,6 +169,19 @@ fn side_that_was_promoted_last_stays_active() {
 }
 
 #[test]
+fn lost_writes_start_after_the_last_attachment_although_the_active_side_has_an_earlier_promotion() {
+    let mut model = Model::new();
+    model.run_goal([EAST, WEST], PROMOTE).unwrap();
+    model.replicate_pair([EAST, WEST]);
+    model.run_goal([WEST, EAST], ATTACH).unwrap();
+    assert_eq!(model.replicate_pair([WEST, EAST]).get_state(), PairState::Following);
+    model.run_goal([WEST, EAST], PROMOTE).unwrap();
+    let cursor = model.append_write(EAST);
+    model.run_goal([EAST, WEST], PROMOTE).unwrap();
+    assert_superseded(&model.replicate_pair([EAST, WEST]), cursor);
+}
+
+#[test]
 fn former_side_is_superseded_after_the_attachment_of_another_standby() {
     let mut model = Model::new();
     let cursor = model.append_write(EAST);

@@ -4,7 +4,7 @@ use std::ops::RangeInclusive;
 
 use rushkv_commands::{Change, Key, Keyspace, MutationBuffer, decode_mutations};
 use rushkv_types::storage::{Engine, PartWriter, Scan, SnapshotId, StorageResult, TOMBSTONE_BUDGET_BYTES};
-use rushkv_types::{ReplicaId, Slot, WallTime, compute_slot};
+use rushkv_types::{ReplicaId, Slot, Version, WallTime, compute_slot};
 use serde_bytes::ByteBuf;
 
 use crate::apply_payloads;
@@ -80,6 +80,16 @@ impl PageCursor {
 /// Returns the time of the last write that `engine` holds of `replica`.
 pub fn read_stored_time(engine: &dyn Engine, replica: ReplicaId) -> StorageResult<WallTime> {
     Ok(read_stored_state(engine, replica)?.time)
+}
+
+/// Returns the highest version of a key in the `mutations` of a page or a write.
+pub fn find_max_key_version(mutations: &[u8]) -> StorageResult<Version> {
+    decode_mutations(mutations).try_fold(Version::NONE, |max_version, mutation| {
+        Ok(match mutation.map_err(|_| build_corruption("a mutation"))?.change {
+            Change::PutHeader(header) => max_version.max(header.version),
+            _ => max_version,
+        })
+    })
 }
 
 type KeyFilter<'a> = &'a dyn Fn(&[u8]) -> bool;

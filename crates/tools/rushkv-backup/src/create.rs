@@ -73,6 +73,7 @@ pub async fn create_backup(
         format_version: FORMAT_VERSION,
         cluster: status.cluster,
         started_at_ms,
+        ended_at_ms: Some(UNIX_EPOCH.elapsed()?.as_millis() as u64),
         max_key_version: key_versions.into_iter().collect::<Option<Vec<_>>>().into_iter().flatten().max(),
         partition_count,
         partitions,

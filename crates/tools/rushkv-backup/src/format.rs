@@ -26,6 +26,9 @@ pub struct Manifest {
     pub cluster: String,
     /// The backup holds every write that was acknowledged before this time.
     pub started_at_ms: WallTime,
+    /// It holds no write from after this time. Release 0.4.0 does not record it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub ended_at_ms: Option<WallTime>,
     /// No key had a higher version when the backup ended. Release 0.4.0 does not record it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub max_key_version: Option<Version>,

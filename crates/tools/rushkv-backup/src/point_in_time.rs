@@ -15,8 +15,8 @@ use rushkv_proxy::Keyspace;
 use rushkv_resp::{encode_request, split_arguments};
 use rushkv_types::retention::ArchivePolicy;
 use rushkv_types::{
-    ClusterId, FeatureVersion, PartitionId, Slot, WallTime, compute_slot, get_hash_key, get_partition,
-    get_slot_range,
+    ClusterId, FeatureVersion, PartitionId, Slot, Version, WallTime, compute_slot, get_hash_key,
+    get_partition, get_slot_range,
 };
 use serde::Serialize;
 
@@ -335,7 +335,11 @@ impl Restore<'_> {
         }
         if !self.is_target_the_source {
             let may_be_retried = self.source.selection == KeySelection::All;
-            let source = SourceHistory { time: work.result.time_ms, version: None, may_be_retried };
+            // An archive lacks the version offset, so the time stands for the keys that were deleted before its snapshot.
+            let time = work.result.time_ms;
+            let key_versions = work.plans.iter().map(|plan| plan.max_key_version);
+            let version = Some(key_versions.fold(Version(time.saturating_mul(1000)), Version::max));
+            let source = SourceHistory { time, version, may_be_retried };
             advance_versions(&self.client, self.target_partition_count, source).await?;
         }
         run.fix_result(lease, work.result.clone()).await?;

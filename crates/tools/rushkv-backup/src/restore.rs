@@ -78,7 +78,7 @@ pub async fn restore_backup(
     require_empty_cluster(client, 0).await?;
     check_files(options, &manifest).context("nothing was restored")?;
     let source = SourceHistory {
-        time: manifest.started_at_ms,
+        time: manifest.ended_at_ms.unwrap_or(manifest.started_at_ms),
         version: manifest.max_key_version,
         may_be_retried: true,
     };

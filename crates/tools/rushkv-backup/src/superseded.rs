@@ -183,6 +183,7 @@ fn export_replicas(
             format_version: FORMAT_VERSION,
             cluster: cluster.to_owned(),
             started_at_ms,
+            ended_at_ms: None,
             max_key_version: None,
             partition_count: 1,
             partitions: vec![record],

@@ -213,6 +213,30 @@ fn bucket_restores_a_hash_key_a_prefix_and_a_whole_cluster_to_a_time_before_a_fa
 }
 
 #[test]
+fn restore_exceeds_archived_versions_that_are_ahead_of_the_clock() {
+    let directory = create_memory_directory();
+    let option = format!("archive={}", directory.path().display());
+    let source = start_archived_cluster(std::slice::from_ref(&option));
+    let version_ahead = (UNIX_EPOCH.elapsed().unwrap() + Duration::from_secs(30 * 86_400)).as_micros();
+    let advance = ["RKV.ADVANCE", "key", &version_ahead.to_string(), "0"].map(str::to_owned);
+    source.execute_command(&advance);
+    source.execute_line("SET key 1");
+    let source_version = source.execute_line("RKV.VERSION key").as_integer().unwrap();
+    assert!(source_version as u128 > version_ahead);
+    wait_for_archive(&source, &format!("--{option}"));
+    drop(source);
+
+    let target = SecureCluster::start(ClusterSettings {
+        server_count: 3,
+        manager_count: 1,
+        partition_count: 3,
+        extra_arguments: Vec::new(),
+    });
+    target.run_admin_line(&format!("archive restore --{option} --apply")).unwrap();
+    assert!(target.execute_line("RKV.VERSION key").as_integer().unwrap() > source_version);
+}
+
+#[test]
 fn feed_and_archive_of_a_standby_have_each_write_of_a_copied_batch() {
     let directory = create_memory_directory();
     let archive = format!("--archive={}", directory.path().display());

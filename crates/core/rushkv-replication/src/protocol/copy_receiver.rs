@@ -9,7 +9,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use rushkv_types::{Duration, ReplicaId, Version};
+use rushkv_types::{Duration, FeatureVersion, ReplicaId, Version};
 
 use super::context::Context;
 use super::follower::Follower;
@@ -21,6 +21,7 @@ use crate::snapshot::messages::{SnapshotChunk, SnapshotOffer, SnapshotRequest};
 use crate::snapshot::pacing::{BUFFER_SLOTS, LARGE_COPY_BYTES, MAX_UNRESERVED_BYTES};
 use crate::snapshot::pacing::{COPY_TIMEOUT, WINDOW_CHUNKS, compute_buffer_bytes, get_window_chunks};
 use crate::snapshot::pacing::{RECEIVER_SLOTS, acquire_slots, compute_slot_count, select_copy_lane};
+use crate::storage::copy_origin::UnverifiedCopy;
 
 const PIECE_CHUNKS: usize = 32;
 /// Every copy may have one import in progress. An urgent copy adds more until the server has this many.
@@ -318,12 +319,21 @@ impl Follower {
         context.count_event("replication_snapshot_installed");
         copy.release_slots(context);
         state.size_bytes = copy.offer.size_bytes;
+        let records_source = context.get_feature_version() >= FeatureVersion::V2;
+        let origin =
+            UnverifiedCopy { source: records_source.then_some(context.peers[self.primary].member.store) };
         if state.contains_entry(context, last_entry) {
             self.record_match(state, context, last_entry.version, last_entry.version);
-            return state.attach_snapshot(context, replica, last_entry);
+            return state.attach_snapshot(context, replica, last_entry, origin);
         }
         context.copies.replaced_replica_count += u64::from(state.log.get_last().version > Version::NONE);
-        state.install_state(context, replica, last_entry, state.get_configuration(context).recovery_epoch);
+        state.install_state(
+            context,
+            replica,
+            last_entry,
+            state.get_configuration(context).recovery_epoch,
+            origin,
+        );
         self.matched_version = Some(last_entry.version);
         self.send_acknowledgement(state, context);
     }

@@ -55,13 +55,13 @@ impl Context {
 }
 
 impl ReplicaState {
-    fn is_unverified_copy(&self) -> bool {
-        !matches!(self.extensions.get::<UnverifiedCopy>(), Ok(None))
+    fn get_unverified_origin(&self) -> Option<UnverifiedCopy> {
+        self.extensions.get().unwrap_or(Some(UnverifiedCopy::default()))
     }
 
     /// Records that two other members have this replica's digest at `version`. A snapshot since then has reset the digest.
     pub fn confirm_copy(&mut self, context: &mut Context, version: Version) {
-        if self.is_unverified_copy()
+        if self.get_unverified_origin().is_some()
             && matches!(self.digest, DigestState::Finished(finished, _) if finished == version)
         {
             self.extensions.remove::<UnverifiedCopy>();
@@ -80,13 +80,8 @@ impl Replica {
         state.digest = DigestState::Finished(version, digest);
         match &mut self.role {
             Role::Primary(primary) => {
-                let (store, is_unverified_copy) = (context.member.store, state.is_unverified_copy());
-                primary.record_digest(
-                    state,
-                    context,
-                    version,
-                    Some(MemberDigest { store, digest, is_unverified_copy }),
-                )
+                let (store, origin) = (context.member.store, state.get_unverified_origin());
+                primary.record_digest(state, context, version, Some(MemberDigest { store, digest, origin }))
             }
             Role::Follower(follower) => follower.handle_digest_request(state, context, version),
             Role::Detached => {}
@@ -106,9 +101,12 @@ impl Follower {
                 return;
             }
         };
-        let reports_copy = state.is_unverified_copy() && context.get_feature_version() >= FeatureVersion::V2;
-        let message = match digest {
-            Some(digest) if reports_copy => Message::CopyDigestReply { version, digest },
+        let origin =
+            state.get_unverified_origin().filter(|_| context.get_feature_version() >= FeatureVersion::V2);
+        let message = match (digest, origin) {
+            (Some(digest), Some(UnverifiedCopy { source })) => {
+                Message::CopyDigestReply { version, digest, source }
+            }
             _ => Message::DigestReply { version, digest },
         };
         state.send_message(context, self.primary, message);
@@ -266,7 +264,7 @@ impl Primary {
         state.confirm_copy(context, version);
         for follower in self.iter_required() {
             let store = context.peers[follower.peer].member.store;
-            if comparison.digests.iter().any(|known| known.store == store && known.is_unverified_copy) {
+            if comparison.digests.iter().any(|known| known.store == store && known.origin.is_some()) {
                 state.send_message(context, follower.peer, Message::DigestMatch { version });
             }
         }

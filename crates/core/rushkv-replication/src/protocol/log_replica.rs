@@ -20,7 +20,7 @@ use crate::clock::RunTime;
 use crate::health::classifier::Health;
 use crate::settings::TICK_INTERVAL;
 use crate::storage::catalog::LogStart;
-use crate::storage::copy_origin::record_origin;
+use crate::storage::copy_origin::{UnverifiedCopy, record_origin};
 use crate::storage::shared_log::LogRecord;
 
 /// Writes are admitted at the rate that would use up the free space of a log replica within this time.
@@ -74,7 +74,13 @@ impl ReplicaState {
     }
 
     /// Turns this log replica into a full one, whose engine keys under `id` hold the entries up to `applied`.
-    pub fn attach_snapshot(&mut self, context: &mut Context, id: ReplicaId, applied: EntryId) {
+    pub fn attach_snapshot(
+        &mut self,
+        context: &mut Context,
+        id: ReplicaId,
+        applied: EntryId,
+        origin: UnverifiedCopy,
+    ) {
         assert!(
             self.log.get_id(applied.version) == Some(applied) && applied.version <= self.commit_version,
             "the snapshot of partition {} ends at {applied:?}, which is not a committed entry of its log",
@@ -82,14 +88,14 @@ impl ReplicaState {
         );
         context.count_event("replication_snapshot_attached");
         context.checkpoint.retire_replica(std::mem::replace(&mut self.id, id));
-        record_origin(&mut self.extensions, applied);
+        record_origin(&mut self.extensions, applied, origin);
         (self.log_start, self.is_attaching) = (None, true);
         (self.applied_version, self.applying_version) = (applied.version, applied.version);
         self.log_generation = context.log.start_generation();
         self.write_record(
             context,
             &LogRecord::Attach { partition: self.partition, replica: id, applied },
-            &[],
+            &origin.encode_payload(),
         );
     }
 }
@@ -113,7 +119,7 @@ impl Follower {
             if state.is_obsolete(context) && context.can_supersede_replicas() {
                 let (id, recovery_epoch) =
                     (context.allocate_replica_id(), state.get_configuration(context).recovery_epoch);
-                state.install_state(context, id, EntryId::default(), recovery_epoch);
+                state.install_state(context, id, EntryId::default(), recovery_epoch, Default::default());
                 self.matched_version = None;
             }
             // The new log replaces the committed entries, so the engine stores them first. A forced recovery may need them.

@@ -88,6 +88,7 @@ pub(crate) enum Message<'a> {
     CopyDigestReply {
         version: Version,
         digest: u64,
+        source: Option<StoreId>,
     },
     /// Answers [`Self::CopyDigestReply`] if all of at least three members have the same digest at `version`.
     DigestMatch {

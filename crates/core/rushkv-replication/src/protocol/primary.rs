@@ -4,6 +4,7 @@ use rushkv_types::{EntryId, Instant, Version};
 use smallvec::SmallVec;
 
 use crate::snapshot::digest::{Comparison, MemberDigest};
+use crate::storage::copy_origin::UnverifiedCopy;
 
 use super::context::Context;
 use super::messages::Message;
@@ -193,14 +194,14 @@ impl Primary {
             Message::SuccessorReady => self.handle_successor_ready(state, context, peer),
             Message::DigestReply { version, digest } => {
                 let store = context.peers[peer].member.store;
-                let digest = digest.map(|digest| MemberDigest { store, digest, is_unverified_copy: false });
+                let digest = digest.map(|digest| MemberDigest { store, digest, origin: None });
                 self.record_digest(state, context, version, digest);
             }
-            Message::CopyDigestReply { version, digest } => {
+            Message::CopyDigestReply { version, digest, source } => {
                 let digest = MemberDigest {
                     store: context.peers[peer].member.store,
                     digest,
-                    is_unverified_copy: true,
+                    origin: Some(UnverifiedCopy { source }),
                 };
                 self.record_digest(state, context, version, Some(digest));
             }

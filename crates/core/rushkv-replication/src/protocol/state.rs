@@ -14,7 +14,7 @@ use crate::cluster::manager_link::OpenProposal;
 use crate::health::backoff::Backoff;
 use crate::snapshot::digest::DigestState;
 use crate::storage::catalog::LogStart;
-use crate::storage::copy_origin::record_origin;
+use crate::storage::copy_origin::{UnverifiedCopy, record_origin};
 use crate::storage::entries::EntryLog;
 use crate::storage::shared_log::{LogRecord, SyncMark};
 use crate::{Arrival, CommittedEntries, Notification};
@@ -127,17 +127,24 @@ impl ReplicaState {
     }
 
     /// Starts a new log at `applied` under the replica id `id`, and releases the previous data, if any.
-    pub fn install_state(&mut self, context: &mut Context, id: ReplicaId, applied: EntryId, recovery: Epoch) {
+    pub fn install_state(
+        &mut self,
+        context: &mut Context,
+        id: ReplicaId,
+        applied: EntryId,
+        recovery: Epoch,
+        origin: UnverifiedCopy,
+    ) {
         if self.log_generation != 0 {
             self.release_data(context);
         }
         self.set_divergence(context, None);
-        record_origin(&mut self.extensions, applied);
+        record_origin(&mut self.extensions, applied, origin);
         (self.id, self.recovery_epoch, self.log_start) = (id, recovery, None);
         self.restart_log(context, applied);
         let record =
             LogRecord::Install { partition: self.partition, replica: id, applied, recovery_epoch: recovery };
-        self.write_record(context, &record, &[]);
+        self.write_record(context, &record, &origin.encode_payload());
     }
 
     /// Replaces the log with an empty one that follows `base`. The caller must write a record that does the same.

@@ -20,7 +20,13 @@ impl Replicator {
                 None if is_involved => {
                     let (recovery_epoch, id) = (configuration.recovery_epoch, context.allocate_replica_id());
                     let replica = self.replicas.create_replica(partition);
-                    replica.state.install_state(context, id, EntryId::default(), recovery_epoch);
+                    replica.state.install_state(
+                        context,
+                        id,
+                        EntryId::default(),
+                        recovery_epoch,
+                        Default::default(),
+                    );
                     replica
                 }
                 None => continue,

@@ -43,7 +43,13 @@ impl Replicator {
         self.replicas.visit_all(|replica| {
             replica.state.divergence = Some(SupersessionReason::ForkedHistory);
             let id = context.allocate_replica_id();
-            replica.state.install_state(context, id, EntryId::default(), Default::default());
+            replica.state.install_state(
+                context,
+                id,
+                EntryId::default(),
+                Default::default(),
+                Default::default(),
+            );
         });
         let checkpoint = &mut context.checkpoint;
         checkpoint.first_intact_incarnation = UNKNOWN_INCARNATION;

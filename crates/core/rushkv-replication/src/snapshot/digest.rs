@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 
 use crate::clock::RunTime;
+use crate::storage::copy_origin::UnverifiedCopy;
 use rushkv_types::storage::{Engine, StorageResult};
 use rushkv_types::storage::{REPLICA_PREFIX_BYTES, Scan, SnapshotId, get_replica_data_range};
 use rushkv_types::{PartitionId, ReplicaId, StoreId, Version};
@@ -54,8 +55,7 @@ pub(crate) struct DigestQueue {
 pub(crate) struct MemberDigest {
     pub store: StoreId,
     pub digest: u64,
-    /// See [`crate::storage::copy_origin::UnverifiedCopy`].
-    pub is_unverified_copy: bool,
+    pub origin: Option<UnverifiedCopy>,
 }
 
 /// The primary's record of a comparison in progress.
@@ -69,10 +69,19 @@ pub(crate) struct Comparison {
 }
 
 impl Comparison {
+    /// Returns whether `member` cannot have repeated another member's error. A copy that differs from its source has not,
+    /// unless that source is a copy too.
+    fn is_independent(&self, member: &MemberDigest) -> bool {
+        member.origin.is_none_or(|UnverifiedCopy { source }| {
+            let source = self.digests.iter().find(|other| Some(other.store) == source);
+            source.is_some_and(|source| source.origin.is_none() && source.digest != member.digest)
+        })
+    }
+
     /// Returns the stores whose data may be wrong. Only two independent votes for one digest clear the stores that have it.
     pub fn list_diverged_stores(&self) -> Vec<StoreId> {
         let is_confirmed = |member: &MemberDigest| {
-            let votes = self.digests.iter().filter(|other| !other.is_unverified_copy);
+            let votes = self.digests.iter().filter(|other| self.is_independent(other));
             let (equal, differing): (Vec<&MemberDigest>, Vec<_>) =
                 votes.partition(|other| other.digest == member.digest);
             equal.len() >= 2 && equal.len() > differing.len()

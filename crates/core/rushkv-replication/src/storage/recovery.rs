@@ -13,7 +13,7 @@ use crate::storage::catalog::{
     LogStart, REPLICA_KEY_PREFIX, ReplicaRecord, STORE_KEY, StoreRecord, UNKNOWN_INCARNATION, decode_record,
     parse_replica_key,
 };
-use crate::storage::copy_origin::record_origin;
+use crate::storage::copy_origin::{UnverifiedCopy, record_origin};
 use crate::storage::entries::{EntryLog, EntryRange, MAX_VERSION};
 use crate::storage::shared_log::LogRecord;
 use crate::storage::stored_map::StoredMap;
@@ -130,6 +130,7 @@ impl RecoveredStore {
         &mut self,
         partition: PartitionId,
         mut replica: RecoveredReplica,
+        payload: &[u8],
     ) -> StorageResult<()> {
         let (id, applied) = (replica.id, replica.log.get_base());
         if applied.version > MAX_VERSION || self.replicas.values().any(|replica| replica.id == id) {
@@ -137,7 +138,7 @@ impl RecoveredStore {
                 format!("log record installs replica {id:?} twice, or at the invalid entry {applied:?}");
             return Err(StorageError::Corrupt(message));
         }
-        record_origin(&mut replica.extensions, applied);
+        record_origin(&mut replica.extensions, applied, UnverifiedCopy::decode_payload(payload));
         self.retired.retain(|&retired| retired != id);
         self.retired.extend(self.replicas.insert(partition, replica).map(|replica| replica.id));
         Ok(())
@@ -200,7 +201,7 @@ impl RecoveredStore {
         match record {
             _ if !self.admit_record(&record, is_catalog_complete) => {}
             LogRecord::Install { partition, replica: id, applied, recovery_epoch } => {
-                self.install_replica(partition, RecoveredReplica::new(id, applied, recovery_epoch))?
+                self.install_replica(partition, RecoveredReplica::new(id, applied, recovery_epoch), bytes)?
             }
             LogRecord::Adopt { partition, recovery_epoch } => {
                 let replica = self.get_replica(partition)?;
@@ -230,7 +231,7 @@ impl RecoveredStore {
                 let tail = log.get_range(applied.version, log.get_last().version);
                 let tail = tail.iter_entries().map(|(entry, payload)| (entry.epoch, payload));
                 let replica = RecoveredReplica::new(id, applied, *recovery_epoch).append_entries(tail);
-                self.install_replica(partition, replica)?
+                self.install_replica(partition, replica, bytes)?
             }
             LogRecord::Supersede(replica) => self.supersede_replica(replica)?,
             LogRecord::Probe => {}

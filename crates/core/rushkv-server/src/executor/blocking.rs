@@ -195,7 +195,7 @@ impl WaitingRequests {
         slot: Slot,
         body: RequestBody<'_>,
         entry: &[u8],
-        now: Instant,
+        now: Arrival,
     ) {
         let Some(blocked_slot) = self.blocked.slots.get_mut(&slot) else { return };
         let writes = || body.get_commands().iter().filter(|command| command.is_write());
@@ -225,7 +225,7 @@ impl WaitingRequests {
     }
 
     /// Gives precedence to the oldest ready request of `slot`, or else lets the writes of the slot continue.
-    fn start_ready_request(&mut self, slot: Slot, now: Instant) {
+    fn start_ready_request(&mut self, slot: Slot, now: Arrival) {
         let blocked_slot =
             self.blocked.slots.get_mut(&slot).expect("the slot has a blocked or running request");
         let order = blocked_slot.ready.pop_first();
@@ -236,14 +236,25 @@ impl WaitingRequests {
             }
             return self.wake_queue(Wait::Precedence(slot));
         };
-        // The request keeps its `ready_at`, which has been confirmed meanwhile, so it needs no round trip.
+        // The request keeps its `ready_at`, which has been confirmed meanwhile, so it needs no round trip. But the waking write
+        // has confirmed the time only for the awaited keys, and not for a destination.
         let mut request = self.blocked.remove_request(order);
-        (request.held_since, request.progressed_at, request.header.has_precedence) = (now, now, true);
+        let has_destination = request.visit_request(|request| {
+            let command = &request.commands[0];
+            command
+                .get_blocking_condition()
+                .is_some_and(|condition| command.get_keys().into_iter().count() > condition.keys.len())
+        });
+        if has_destination {
+            request.header.ready_at = now;
+        }
+        (request.held_since, request.progressed_at, request.header.has_precedence) =
+            (now.time, now.time, true);
         self.runnable.push_front(request);
     }
 
     /// Passes the precedence of `request`, which may have left elements in its keys, to the next ready request.
-    pub(crate) fn pass_precedence(&mut self, request: &ParkedRequest, now: Instant) {
+    pub(crate) fn pass_precedence(&mut self, request: &ParkedRequest, now: Arrival) {
         let slot = self.blocked.slots.get_mut(&request.header.slot).expect("the slot has a running request");
         visit_awaited_keys(request, |index, key| slot.mark_successor_ready(index, key));
         self.start_ready_request(request.header.slot, now);
@@ -251,7 +262,7 @@ impl WaitingRequests {
 
     /// Parks `request` again after an attempt with precedence. It keeps that only while it waits for the partition, so
     /// a client that does not read its replies delays no other one.
-    pub(crate) fn enqueue_with_precedence(&mut self, wait: Wait, mut request: ParkedRequest, now: Instant) {
+    pub(crate) fn enqueue_with_precedence(&mut self, wait: Wait, mut request: ParkedRequest, now: Arrival) {
         let slot = request.header.slot;
         request.header.has_precedence = !matches!(
             wait,

@@ -785,7 +785,7 @@ impl Server {
             }
             Some(wait) if previous_wait == Some(wait) => self.waiting.restore_first_request(wait, request),
             Some(wait) if request.header.has_precedence => {
-                self.waiting.enqueue_with_precedence(wait, request, self.now)
+                self.waiting.enqueue_with_precedence(wait, request, self.replicator.get_arrival(self.now))
             }
             Some(wait) => self.waiting.enqueue_request(wait, request),
         }
@@ -827,7 +827,7 @@ impl Server {
             self.waiting.runnable.push_back(successor);
         }
         if request.header.has_precedence {
-            self.waiting.pass_precedence(request, self.now);
+            self.waiting.pass_precedence(request, self.replicator.get_arrival(self.now));
         }
     }
 

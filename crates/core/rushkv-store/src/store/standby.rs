@@ -142,6 +142,15 @@ impl Store {
                 _ => compute_time_offset(call.wall_time, version).max(last_version.0 + 1),
             };
         }
+        // The promotion of an active side outranks one of the other side, whose versions clients may hold.
+        if (own_state.mode, state.mode) == (Mode::Active, Mode::Active)
+            && old_record.is_some_and(|old| {
+                old.peer.cluster == record.peer.cluster && old.generation < record.generation
+            })
+        {
+            let history = KnownHistory { version: version + state.version_offset, time: state.time };
+            state.version_offset = history.compute_version_offset(call.wall_time, version);
+        }
         let (mut record_mutation, value) = (MutationBuffer::default(), encode_extended(record, history));
         let header = Header {
             object_type: ObjectType::String,

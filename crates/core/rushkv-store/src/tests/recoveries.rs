@@ -76,9 +76,12 @@ fn read_record(harness: &mut Harness) -> Option<ControlRecord> {
 }
 
 fn write_role(harness: &mut Harness, role: Role) {
+    write_record(harness, role, 1);
+}
+
+fn write_record(harness: &mut Harness, role: Role, generation: u64) {
     let peer = Location { cluster: ClusterId(2), addresses: vec!["peer:1".to_owned()] };
-    let (old_record, record) =
-        (read_record(harness), ControlRecord { sequence: 0, generation: 1, peer, role });
+    let (old_record, record) = (read_record(harness), ControlRecord { sequence: 0, generation, peer, role });
     let (call, history) = (harness.build_call(None), ControlHistory::default());
     let Ok(Outcome::Write(payload)) =
         harness.store.write_control_record(call, (old_record.as_ref(), &record), &history, None)
@@ -120,6 +123,17 @@ fn promotion_exceeds_the_lost_versions_although_the_clock_is_behind() {
     write_role(&mut harness, Role::Following(POSITION()));
     harness.wall_time -= HOUR_MS;
     write_role(&mut harness, Role::Active(Activation::Promotion(Some(POSITION()))));
+    assert!(write_key(&mut harness) > lost_version);
+}
+
+#[test]
+fn promotion_of_an_active_side_exceeds_the_versions_of_an_earlier_promotion() {
+    let mut harness = create_harness();
+    write_role(&mut harness, Role::Active(Activation::Attachment));
+    let lost_version = harness.wall_time * 1000;
+    assert!(write_key(&mut harness) < lost_version);
+    harness.wall_time += HOUR_MS;
+    write_record(&mut harness, Role::Active(Activation::Attachment), 2);
     assert!(write_key(&mut harness) > lost_version);
 }
 

@@ -56,6 +56,26 @@ fn write_uses_no_key_that_has_expired_during_a_stop_of_both_clocks() {
 }
 
 #[test]
+fn blocked_move_uses_no_destination_that_has_expired_during_a_stop_of_both_clocks() {
+    run_script(|script| {
+        let [primary, first, second] = script.get_members();
+        let [session, blocked_session] = [(); 2].map(|()| script.open_session(primary));
+        assert_eq!(script.execute_in_session(session, "RPUSH {held}:destination old"), "1");
+        assert_eq!(script.execute_in_session(session, "PEXPIRE {held}:destination 1000"), "1");
+        script.send_lines(blocked_session, "BLMOVE {held}:source {held}:destination LEFT RIGHT 0");
+        script.run_for(100);
+        script.inject_fault(&MANAGERS, FaultKind::Freeze, 3_000);
+        script.impair_link(&[first, second], &[primary], LinkEffect::Hold, 2_005);
+        script.inject_fault(&[primary], FaultKind::Suspend, 2_000);
+        script.run_for(100);
+        script.simulation.world.clocks[primary].wall_offset_ms -= 2_000;
+        assert_eq!(script.execute_in_session(session, "RPUSH {held}:source item"), "1");
+        assert_eq!(script.read_session_text(blocked_session), "item");
+        assert_eq!(script.execute_in_session(session, "LINDEX {held}:destination 0"), "item");
+    });
+}
+
+#[test]
 fn only_a_write_that_depends_on_a_deadline_waits_for_a_round_trip() {
     run_script(|script| {
         let session = script.open_session(script.get_primary());

@@ -354,6 +354,32 @@ fn copy_is_no_vote_for_its_source_until_three_members_have_agreed() {
 }
 
 #[test]
+fn copy_votes_against_its_source_also_after_a_restart() {
+    for checkpoint_interval_ms in [100, 60_000] {
+        let mut script =
+            Script::start_cluster(1, |plan| plan.tuning.checkpoint_interval_ms = checkpoint_interval_ms);
+        let [source, _, third] = script.get_members();
+        script.run_load(500);
+        verify_partition(&mut script);
+        script.run_for(1_000);
+        script.inject_fault(&[third], POWER_LOSS, 50);
+        script.simulation.world.machines[third].device = Device::default();
+        script.run_for(2_000);
+        script.simulation.wait_for_health().unwrap();
+        script.inject_fault(&[third], POWER_LOSS, 50);
+        script.run_for(2_000);
+        script.simulation.wait_for_health().unwrap();
+        assert_eq!(script.count_probe("replication_snapshot_installed"), 1);
+        script.simulation.ignore_replicas();
+        corrupt_replica(&mut script, source);
+        verify_partition(&mut script);
+        script.run_for(4_000);
+        assert!(has_open_primary(&script));
+        assert_eq!(list_supersessions(&script, source).len(), 1);
+    }
+}
+
+#[test]
 fn digests_of_many_partitions_leave_a_worker_for_other_jobs() {
     let mut script = Script::start_cluster(1, |plan| plan.topology.partition_count = 16);
     let primary = script.get_primary();
