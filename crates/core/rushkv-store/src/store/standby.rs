@@ -23,6 +23,29 @@ pub const CONTROL_KEY: Key<'static> = Key { keyspace: Keyspace::Hidden, name: b"
 #[derive(Debug)]
 pub struct MalformedPayload;
 
+/// Returns the version offset of the entry of `call`, which replaces `old_record` by `record`, and `own_state` by `state`.
+fn compute_record_offset(
+    call: &Call,
+    (own_state, state): (&PartitionState, &PartitionState),
+    (old_record, record): (Option<&ControlRecord>, &ControlRecord),
+) -> u64 {
+    let version = call.next_version.expect("a control write has a version");
+    let position = old_record.and_then(|record| record.role.get_position());
+    let last_version = position.map_or(version, |position| position.cursor.entry.version.max(version));
+    let history = KnownHistory { version: last_version + state.version_offset, time: state.time };
+    if state.mode == Mode::Active && own_state.mode != Mode::Active {
+        return match record.role {
+            Role::Active(Activation::Promotion(_)) => history.compute_version_offset(call.wall_time, version),
+            _ => compute_time_offset(call.wall_time, version).max(history.version.0 + 1),
+        };
+    }
+    // The promotion of an active side outranks one of the other side, whose versions clients may hold.
+    let is_promoted = (own_state.mode, state.mode) == (Mode::Active, Mode::Active)
+        && old_record
+            .is_some_and(|old| old.peer.cluster == record.peer.cluster && old.generation < record.generation);
+    if is_promoted { history.compute_version_offset(call.wall_time, version) } else { state.version_offset }
+}
+
 impl Store {
     /// Returns the time of a partition after its pending writes, or 0 without an open cache.
     pub fn get_partition_time(&self, id: PartitionId) -> WallTime {
@@ -129,28 +152,7 @@ impl Store {
         if state.mode == Mode::Active && own_state.mode == Mode::Reset {
             (state.key_count, state.hidden_key_count) = (0, 1);
         }
-        if state.mode == Mode::Active && own_state.mode != Mode::Active {
-            let position = old_record.and_then(|record| record.role.get_position());
-            let last_version =
-                position.map_or(version, |position| position.cursor.entry.version.max(version));
-            let last_version = last_version + state.version_offset;
-            state.version_offset = match record.role {
-                Role::Active(Activation::Promotion(_)) => {
-                    KnownHistory { version: last_version, time: state.time }
-                        .compute_version_offset(call.wall_time, version)
-                }
-                _ => compute_time_offset(call.wall_time, version).max(last_version.0 + 1),
-            };
-        }
-        // The promotion of an active side outranks one of the other side, whose versions clients may hold.
-        if (own_state.mode, state.mode) == (Mode::Active, Mode::Active)
-            && old_record.is_some_and(|old| {
-                old.peer.cluster == record.peer.cluster && old.generation < record.generation
-            })
-        {
-            let history = KnownHistory { version: version + state.version_offset, time: state.time };
-            state.version_offset = history.compute_version_offset(call.wall_time, version);
-        }
+        state.version_offset = compute_record_offset(&call, (&own_state, &state), (old_record, record));
         let (mut record_mutation, value) = (MutationBuffer::default(), encode_extended(record, history));
         let header = Header {
             object_type: ObjectType::String,
