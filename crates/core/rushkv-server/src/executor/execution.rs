@@ -451,12 +451,8 @@ impl Server {
                     self.now = host.read_clock();
                     self.counters.writes += 1;
                     self.turn.reply_bytes += reply.len();
-                    self.waiting.wake_blocked_requests(
-                        header.slot,
-                        body,
-                        payload,
-                        self.replicator.get_arrival(self.now),
-                    );
+                    let now = self.replicator.get_arrival(self.now);
+                    self.waiting.wake_blocked_requests(header.slot, body, payload, now);
                     self.await_own_entry(original, entry, reply);
                     self.defer_publications(partition);
                     return None;
