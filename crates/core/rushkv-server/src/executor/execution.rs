@@ -192,6 +192,9 @@ impl Server {
             .filter(|buffer| frames.len() * 2 >= buffer.0.len() && buffer.find_range(frames).is_some())
             .cloned();
         let request = Request { header, watches, frames, commands, buffer: buffer.as_ref() };
+        if request.is_write() {
+            self.record_write_arrival(&request.header);
+        }
         let predecessors = self.waiting.get_predecessors(origin, partition);
         let wait = match predecessors.is_any_parked {
             true => Some(Wait::Predecessor),
@@ -272,9 +275,6 @@ impl Server {
             return wait;
         }
         let is_write = request.is_write() || header.operation == Operation::Clear;
-        if is_write {
-            self.superseded_writes.record_attempt(header);
-        }
         let route = self.replicator.get_route(*partition, header.ready_at, is_write);
         if self.is_draining()
             && !header.has_long_work()

@@ -41,9 +41,6 @@ impl Server {
         request @ Request { header, .. }: &Request<'_>,
     ) -> ControlFlow<Option<Wait>> {
         let RequestHeader { origin, partition, slot, .. } = *header;
-        if request.is_write() {
-            self.record_write_arrival(header);
-        }
         let Some(position) = origin.pipeline_position else {
             if is_tunnel(origin.connection) && request.is_write() {
                 self.record_forwarded_write(header);
