@@ -16,3 +16,17 @@ Measured on an idle 32-core virtual machine, in three alternating runs of `cargo
 
 The latencies do not differ by more than the runs of one build. The median goodput is 9% lower, and no run exceeded the worst one of 0.4.0. Under that overload, the median read took 20 to 33 ms
 before, and 27, 28 and 460 ms after. The cause of the last figure is unknown. The first preload of 0.4.0 had 949 failovers, and no other run had any.
+
+## Second comparison
+
+Three alternating runs of b4d11203 and 127ca113, on a noisier host, with faults and `--history-rate 500`:
+
+| | 0.4.0 | With the fixes |
+|---|---|---|
+| Thousands served of 1,700,000 ops/s | 1,193, 1,413, 1,123 | 1,309, 1,234, 1,139 |
+| Write p99 at 850,000 ops/s, ms | 12.1, 6.9, 147 | 8.2, 7.1, 82 |
+| Longest write during a freeze at 600,000 ops/s, ms | 77, 92, 90 | 89, 177, 629 |
+| Longest write during a kill, ms | 3,494, 270, 250 | 181, 165, 138 |
+
+The goodput does not differ here, so the cost lies between 0 and 9%. The freeze may have become worse; three runs do not settle that. In the first run of 0.4.0, 849,215 operations failed during the kill.
+None failed with the fixes.

@@ -127,6 +127,28 @@ impl Sessions {
     }
 }
 
+impl Session {
+    /// Returns whether the oldest request was forwarded at least `timeout` before `now`.
+    fn is_late(&self, now: Instant, timeout: Duration) -> bool {
+        self.requests.front().is_some_and(|request| now - request.forwarded_at >= timeout)
+    }
+
+    /// Starts no further attempt for the connection `id`. The tunnels close, so that no challenge for its writes is answered.
+    fn abandon_calls(
+        &mut self,
+        host: &mut dyn Host,
+        clients: &mut BTreeMap<Principal, UserClient>,
+        id: ConnectionId,
+        now: Instant,
+    ) {
+        host.count_event("server_forwarding_abandoned");
+        self.is_abandoned = true;
+        let client = clients.get_mut(&self.user).expect("a session has a client");
+        client.close_tunnels(host, now, "the client of a write has ended its input", |_| true);
+        client.core.abandon_calls(now, |token| token.connection == id);
+    }
+}
+
 impl UserClient {
     fn close_tunnels(
         &mut self,
@@ -321,6 +343,9 @@ impl Server {
         for id in self.forwarding.sessions.sessions.keys().copied().collect::<Vec<_>>() {
             self.deliver_forwarded_replies(host, id);
             self.enforce_reply_timeout(id);
+            if self.is_draining() {
+                self.abandon_session_for_exit(host, id);
+            }
             if !self.send_forwarded_batches(id, &mut reserved_bytes) {
                 deadline = self.now;
             }
@@ -418,23 +443,30 @@ impl Server {
             if session.is_abandoned || !session.slot_loads.get(&slot).is_some_and(|load| load.has_write) {
                 continue;
             }
-            let is_late = |request: &ForwardedRequest| {
-                self.now - request.forwarded_at >= self.settings.late_write_timeout
-            };
-            let idle_duration =
-                if session.requests.front().is_some_and(is_late) { Duration::ZERO } else { idle_duration };
+            let is_late = session.is_late(self.now, self.settings.late_write_timeout);
+            let idle_duration = if is_late { Duration::ZERO } else { idle_duration };
             // A client that applies backpressure is still reading.
             if self.clients.get_connection(id).is_none_or(|connection| {
                 !connection.is_write_blocked
                     && (self.superseded_writes.is_forwarded_write_superseded(id, idle_duration, self.now)
                         || self.superseded_writes.has_later_arrival(id, partition, slot))
             }) {
-                host.count_event("server_forwarding_abandoned");
-                session.is_abandoned = true;
-                let client = clients.get_mut(&session.user).expect("a session has a client");
-                client.close_tunnels(host, self.now, "the client of a write has ended its input", |_| true);
-                client.core.abandon_calls(self.now, |token| token.connection == id);
+                session.abandon_calls(host, clients, id, self.now);
             }
+        }
+    }
+
+    /// Stops the late session of the connection `id` if its client has ended its input, because it delays the exit of the server.
+    #[cold]
+    fn abandon_session_for_exit(&mut self, host: &mut dyn Host, id: ConnectionId) {
+        let Sessions { sessions, clients, .. } = &mut self.forwarding.sessions;
+        let session = sessions.get_mut(&id).expect("the connection has a session");
+        if !session.is_abandoned
+            && session.is_late(self.now, self.settings.late_write_timeout)
+            && (self.clients.get_connection(id))
+                .is_none_or(|connection| connection.has_input_ended && !connection.is_write_blocked)
+        {
+            session.abandon_calls(host, clients, id, self.now);
         }
     }
 

@@ -12,7 +12,7 @@ mod remote;
 use rushkv_check::history::{GeneratorSettings, History, Outcome, build_audit_requests};
 use rushkv_standby::{Agent, AgentSettings, Goal, PairState, Replacement, Side};
 use rushkv_types::standby::{Activation, Role};
-use rushkv_types::{Duration, Instant, PartitionId, Random};
+use rushkv_types::{Duration, Instant, PartitionId, Random, get_partition};
 
 use self::actors::{AgentProcess, LoadClient, create_settings};
 use self::oracle::StandbyOracle;
@@ -451,23 +451,28 @@ impl Pair<'_> {
                 return Err(Violation::new(ViolationKind::State, Some(partition), message));
             }
         }
-        let list_versions = |history: &History| {
-            history
-                .operations
-                .iter()
+        // Each partition has its own sequence of versions, and an earlier promotion may have raised only some of them.
+        let partition_count = self.plan.topology.partition_count;
+        let list_versions = |history: &History, partition| {
+            (history.operations.iter())
+                .filter(|operation| {
+                    get_partition(operation.request.compute_slot(), partition_count) == partition
+                })
                 .filter_map(|operation| operation.get_write_version())
                 .collect::<Vec<_>>()
         };
-        let old_version = list_versions(&self.history).into_iter().max();
+        let old_versions: Vec<_> = PartitionId::iter_all(partition_count)
+            .map(|partition| (partition, list_versions(&self.history, partition).into_iter().max()))
+            .collect();
         self.start_clients("p", side);
         self.start_daemons();
         self.run_for(500 * MILLISECOND)?;
-        if list_versions(&self.history).into_iter().any(|version| Some(version) <= old_version) {
-            return Err(Violation::new(
-                ViolationKind::History,
-                None,
-                format!("standby: a version up to {old_version:?} was reused"),
-            ));
+        for (partition, old_version) in old_versions {
+            if list_versions(&self.history, partition).into_iter().any(|version| Some(version) <= old_version)
+            {
+                let message = format!("standby: a version up to {old_version:?} was reused");
+                return Err(Violation::new(ViolationKind::History, Some(partition), message));
+            }
         }
         self.is_load_enabled = false;
         self.wait_for_standby()?;
