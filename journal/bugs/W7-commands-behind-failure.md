@@ -13,7 +13,12 @@ An empty input does not end a pipeline that arrives in bursts: the next burst wa
 local client, `sock_diag`: `bursts_behind_a_failed_write_fail_until_the_client_has_read_the_errors`. A command that is sent after reading all errors is never refused.
 
 - **Rejected:** a quiet period, which would refuse an immediate retry. Closing the connection, after which libraries repeat the applied writes too.
-- **What remains:** a remote kernel acknowledges errors that its client has not read. A local client that sends and then reads, before the proxy runs, looks like one that reads and then sends
-  (`known_issue_last_burst_fails_if_the_client_reads_the_errors_before_the_proxy_reads_the_burst`).
-- **Why that has no fix:** one client sends the write and then reads the errors. Another reads them and then sends the same write as its retry. The proxy receives the same segments at the same times,
-  and must refuse the first write and apply the second.
+
+With the reply timeout of 1.5 s, the first tester's script failed again. Its error had waited in the client's socket for 6 s. The client then sent the second write, and read the error before the proxy
+had seen that write. A client that reads the error and then retries produces the same segments, so we had recorded the case as having no fix.
+
+That argument assumed that the whole error is sent at once. The proxy now sends a local client only its first byte, and the rest once `sock_diag` shows that the client has read that byte. A write that
+was sent before is in the proxy's socket by then, and a retry cannot be: `last_burst_fails_if_the_client_reads_before_the_proxy_reads_the_burst`.
+
+- **Cost:** an error takes 1 ms longer, and up to 100 ms for a client that starts to read late. A client that only peeks never sees the whole error, so the tests now count the starts of errors.
+- **What remains:** a remote kernel acknowledges errors that its client has not read. The output does not pause before more than 64 KiB of replies, which the proxy would have to hold.

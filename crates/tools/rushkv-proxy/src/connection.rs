@@ -41,6 +41,8 @@ const PRESSURE_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 const PROGRESS_REPORT_INTERVAL: Duration = Duration::from_millis(50);
 /// The interval at which a connection of a stopping proxy checks whether it may close.
 const CLOSE_CHECK_INTERVAL: Duration = Duration::from_millis(5);
+/// The first interval at which a connection with paused output checks whether its client has read. It grows with the pause.
+const MIN_PAUSE_CHECK_INTERVAL: Duration = Duration::from_millis(1);
 /// The input up to which a stopping proxy withholds its refusals, so that a client that waits for them stops sending.
 const MAX_WITHHELD_INPUT_BYTES: usize = 1 << 20;
 /// The time for which a connection that has ended waits for the acknowledgment of popped items.
@@ -144,6 +146,8 @@ struct Connection<Stream> {
     replied_at: Instant,
     /// When the client last restarted the reply timeout of the calls.
     progress_reported_at: Instant,
+    /// The offset and the start of the latest pause of the output within an error.
+    output_pause: (u64, Instant),
     admission: Admission,
     stop_listener: StopListener,
     /// Whether the connection has noticed that the proxy is stopping. No request starts then.
@@ -176,6 +180,7 @@ pub async fn serve_connection(
         reply_timer: None,
         replied_at: Instant::ZERO,
         progress_reported_at: Instant::ZERO,
+        output_pause: (0, Instant::ZERO),
         admission: Admission::default(),
         stop_listener,
         is_stopping: false,
@@ -244,6 +249,7 @@ impl<Stream: AsyncRead + AsyncWrite + Unpin> Connection<Stream> {
                 }
                 continue;
             }
+            let pause_offset = self.plan_output_pause(&stop, now);
             if self.detect_drained_input().await? {
                 continue;
             }
@@ -274,7 +280,10 @@ impl<Stream: AsyncRead + AsyncWrite + Unpin> Connection<Stream> {
             // Neither a call nor the client may wake this connection again.
             let needs_timer = !has_reply_memory
                 || pressure == Pressure::Moderate && self.socket.is_write_blocked && !has_input_room;
+            // A client whose input is not read may be unable to read its output.
+            self.socket.output.pause_offset = pause_offset.filter(|_| should_read);
             self.wait_for_progress(should_read, needs_memory, needs_timer, &stop).await?;
+            self.socket.output.pause_offset = None;
         }
     }
 
@@ -312,6 +321,29 @@ impl<Stream: AsyncRead + AsyncWrite + Unpin> Connection<Stream> {
             has_input_ended,
         };
         Ok(self.resend_risk.permits_close(work, read_clock()))
+    }
+
+    /// Returns the offset within an error at which the output pauses until a local client has read up to it. See `failed_slots.rs`.
+    fn plan_output_pause(&mut self, stop: &Stop, now: Instant) -> Option<u64> {
+        let (failed_slots, socket) = (&mut self.session.requests.failed_slots, &self.socket);
+        let offset = failed_slots.get_pause_offset()?;
+        let (sent_offset, end_offset) = (socket.output.get_sent_offset(), socket.output.get_end_offset());
+        if *stop != Stop::NeedsInput
+            || self.is_stopping
+            || sent_offset > offset
+            || end_offset > offset + CHUNK_BYTES as u64
+        {
+            return None;
+        }
+        if socket.tcp_state.count_peer_unread_bytes()? == 0 && sent_offset == offset {
+            // Input that the client has sent before that read is in the socket by now.
+            failed_slots.is_input_drained = false;
+            return None;
+        }
+        if self.output_pause.0 != offset {
+            self.output_pause = (offset, now);
+        }
+        Some(offset)
     }
 
     /// Records it if the input is empty after a failure. Returns true if that check has read further input.
@@ -671,7 +703,10 @@ impl<Stream: AsyncRead + AsyncWrite + Unpin> Connection<Stream> {
         let mut spare_memory = needs_memory.then(|| Box::pin(self.account.wait_for_spare_memory()));
         let check_interval = if self.is_stopping { CLOSE_CHECK_INTERVAL } else { PRESSURE_CHECK_INTERVAL };
         let output_delay = self.get_output_delay();
-        let check_interval = output_delay.or((needs_timer || self.is_stopping).then_some(check_interval));
+        let pause_interval = self.socket.output.pause_offset.map(|_| {
+            ((read_clock() - self.output_pause.1) / 4).clamp(MIN_PAUSE_CHECK_INTERVAL, PRESSURE_CHECK_INTERVAL)
+        });
+        let check_interval = output_delay.or(pause_interval).or((needs_timer || self.is_stopping).then_some(check_interval));
         let mut check_timer = check_interval.map(|interval| Box::pin(sleep(interval)));
         let mut read_bytes = 0;
         poll_fn(|context| {

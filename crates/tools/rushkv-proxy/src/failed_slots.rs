@@ -2,15 +2,21 @@
 //!
 //! A command belongs to that pipeline unless the input has been empty since the failure, and the client has read the errors
 //! when the command arrives. An error that `CLIENT REPLY` discards needs no reading. Offsets count the bytes of all replies of the connection.
+//!
+//! A client that sends a command and then reads a waiting error would look like one that reads it and then retries. So the output
+//! pauses after the first byte of the error, until the client has read that byte. The input up to then precedes the error.
 
 use std::collections::BTreeSet;
 
 use rushkv_types::Slot;
 
+/// An error counts as read once the client has read this many of its bytes. The output pauses before the last of them.
+const ERROR_PREFIX_BYTES: u64 = 2;
+
 #[derive(Default)]
 pub struct FailedSlots {
     slots: BTreeSet<Slot>,
-    /// The offset after the first byte of the reply to the latest failed command.
+    /// The offset after [`ERROR_PREFIX_BYTES`] of the reply to the latest failed command.
     failure_offset: u64,
     /// The same for the latest error that the client must read. It includes the refusals behind a failure.
     error_offset: u64,
@@ -37,14 +43,20 @@ impl FailedSlots {
 
     /// Records that the reply to a failed command starts at `offset`.
     pub fn record_failure(&mut self, offset: u64) {
-        (self.failure_offset, self.error_offset, self.is_failure_read) = (offset + 1, offset + 1, false);
+        let offset = offset + ERROR_PREFIX_BYTES;
+        (self.failure_offset, self.error_offset, self.is_failure_read) = (offset, offset, false);
+    }
+
+    /// Returns the offset after the first byte of the latest error that the client must read.
+    pub fn get_pause_offset(&self) -> Option<u64> {
+        self.error_offset.checked_sub(1).filter(|_| !self.is_empty())
     }
 
     /// Records any other `reply`, which starts at `offset`.
     #[inline]
     pub fn record_reply(&mut self, offset: u64, reply: &[u8]) {
         if !self.is_empty() && !self.is_failure_read && reply.starts_with(b"-TIMEDOUT ") {
-            self.error_offset = offset + 1;
+            self.error_offset = offset + ERROR_PREFIX_BYTES;
         }
     }
 

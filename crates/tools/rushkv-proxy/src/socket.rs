@@ -62,6 +62,8 @@ pub struct Output {
     uncharged_bytes: usize,
     /// The total length of the chunks that have been sent and removed.
     removed_bytes: u64,
+    /// The offset from which no byte is sent for now.
+    pub pause_offset: Option<u64>,
     pub unwritten_pops: UnwrittenPops,
 }
 
@@ -77,6 +79,15 @@ impl Output {
     /// Returns the offset of the next reply among all replies of the connection.
     pub fn get_end_offset(&self) -> u64 {
         self.removed_bytes + self.byte_count as u64
+    }
+
+    /// Returns the offset of the first unsent byte.
+    pub fn get_sent_offset(&self) -> u64 {
+        self.removed_bytes + self.offset as u64
+    }
+
+    fn has_sendable_bytes(&self) -> bool {
+        !self.chunks.is_empty() && self.pause_offset.is_none_or(|offset| offset > self.get_sent_offset())
     }
 
     pub fn copy_reply(&mut self, reply: &[u8]) {
@@ -113,6 +124,10 @@ impl Output {
         context: &mut Context<'_>,
     ) -> Poll<io::Result<usize>> {
         let first_bytes = &self.chunks[0][self.offset..];
+        if let Some(offset) = self.pause_offset {
+            let length = first_bytes.len().min((offset - self.get_sent_offset()) as usize);
+            return stream.poll_write(context, &first_bytes[..length]);
+        }
         if self.chunks.len() == 1 {
             return stream.poll_write(context, first_bytes);
         }
@@ -124,7 +139,7 @@ impl Output {
     /// Removes the first `byte_count` unsent bytes.
     fn consume_bytes(&mut self, byte_count: usize) {
         self.offset += byte_count;
-        self.unwritten_pops.record_output(self.removed_bytes + self.offset as u64);
+        self.unwritten_pops.record_output(self.get_sent_offset());
         while let Some(chunk) = self.chunks.pop_front_if(|chunk| chunk.len() <= self.offset) {
             self.offset -= chunk.len();
             self.byte_count -= chunk.len();
@@ -205,7 +220,7 @@ impl<Stream: AsyncRead + AsyncWrite + Unpin> Socket<Stream> {
     /// Sends as much output as the client accepts. It is ready if any was sent, or the client has stopped reading.
     pub fn poll_output(&mut self, context: &mut Context<'_>) -> Poll<io::Result<()>> {
         let (output, mut has_progress) = (&mut self.output, false);
-        while !output.chunks.is_empty()
+        while output.has_sendable_bytes()
             && let Poll::Ready(size) = output.poll_write(Pin::new(&mut self.stream), context)?
         {
             if size == 0 {
@@ -214,7 +229,7 @@ impl<Stream: AsyncRead + AsyncWrite + Unpin> Socket<Stream> {
             (has_progress, self.needs_flush) = (true, true);
             output.consume_bytes(size);
         }
-        if self.needs_flush && output.chunks.is_empty() {
+        if self.needs_flush && !output.has_sendable_bytes() {
             self.needs_flush = Pin::new(&mut self.stream).poll_flush(context)?.is_pending();
         }
         if output.unwritten_pops.has_written_pop() {
@@ -223,7 +238,7 @@ impl<Stream: AsyncRead + AsyncWrite + Unpin> Socket<Stream> {
             }
             output.unwritten_pops.schedule_poll(context);
         }
-        let was_write_blocked = std::mem::replace(&mut self.is_write_blocked, !output.chunks.is_empty());
+        let was_write_blocked = std::mem::replace(&mut self.is_write_blocked, output.has_sendable_bytes());
         if has_progress || self.is_write_blocked != was_write_blocked {
             Poll::Ready(Ok(()))
         } else {
@@ -248,8 +263,7 @@ impl<Stream: AsyncRead + AsyncWrite + Unpin> Socket<Stream> {
 
     /// Returns the offset up to which the client may have read its replies. With TLS it is too low while any is unread.
     pub fn estimate_read_offset(&self) -> io::Result<u64> {
-        let sent_bytes = self.output.removed_bytes + self.output.offset as u64;
-        Ok(sent_bytes.saturating_sub(self.tcp_state.count_unread_output_bytes()? as u64))
+        Ok(self.output.get_sent_offset().saturating_sub(self.tcp_state.count_unread_output_bytes()? as u64))
     }
 
     /// Returns whether the client's kernel has acknowledged all output. Fails after a reset, which also empties the send queue.

@@ -1,6 +1,6 @@
 //! The order of pipelined commands.
 
-use std::io::Write;
+use std::io::{BufRead, BufReader, Read, Write};
 use std::net::Shutdown;
 use std::time::Duration;
 
@@ -158,12 +158,13 @@ fn watch_ignores_a_deletion_earlier_in_its_pipeline() {
     assert_eq!(proxy.connect().execute_pipeline(&commands), ["OK", "OK", "1", "OK", "OK", "QUEUED", "[1]"]);
 }
 
-/// Waits until `line_count` lines have arrived, and leaves them unread.
+/// Waits until `line_count` errors have arrived at least in part, and leaves them unread.
 fn wait_for_unread_lines(client: &PlainClient, line_count: usize) {
     wait_until(TIMEOUT, || {
         let mut buffer = [0; 1 << 16];
         let size = client.stream.peek(&mut buffer)?;
-        let actual_count = buffer[..size].iter().filter(|&&byte| byte == b'\n').count();
+        let lines = buffer[..size].split(|&byte| byte == b'\n');
+        let actual_count = lines.filter(|line| line.starts_with(b"-")).count();
         anyhow::ensure!(
             actual_count == line_count,
             "{actual_count} lines have arrived, expected {line_count}"
@@ -203,14 +204,19 @@ fn bursts_behind_a_failed_write_fail_until_the_client_has_read_the_errors() {
 }
 
 #[test]
-#[should_panic(expected = "the write behind the failed one was applied")]
-fn known_issue_last_burst_fails_if_the_client_reads_the_errors_before_the_proxy_reads_the_burst() {
+fn last_burst_fails_if_the_client_reads_before_the_proxy_reads_the_burst() {
     let (proxy, mut client) = start_failed_pipeline();
+    let mut replies = Vec::new();
     proxy.run_while_frozen(|| {
         client.stream.write_all(b"SET a later\r\n").unwrap();
-        assert!(client.read_reply().unwrap().starts_with("-UNCERTAIN"));
+        let mut buffer = [0; 1 << 10];
+        let size = client.stream.read(&mut buffer).unwrap();
+        replies.extend_from_slice(&buffer[..size]);
     });
-    assert!(client.read_reply().unwrap() != "OK", "the write behind the failed one was applied");
+    let mut lines = BufReader::new(replies.chain(&client.stream)).lines().map(Result::unwrap);
+    assert!(lines.next().unwrap().starts_with("-UNCERTAIN"));
+    assert!(lines.next().unwrap().starts_with("-TIMEDOUT"), "the write behind the failed one was applied");
+    client.assert_replies(&[("SET a new", "OK")]);
 }
 
 #[test]
