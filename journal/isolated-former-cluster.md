@@ -11,15 +11,15 @@ acknowledged after T, and it never reaches the standby.
 |---|---|
 | A lease from the standby or from `replicate` | (1): an outage of the standby, the link or the agent stops the service |
 | A witness in a third region | Nothing of the three, but it is a third site that the deployment lacks. Without it, the runs above remain |
-| `promote` calls the addresses in the control record | It helps only if the former side is reachable, where `replicate` does the same. It would also stop a cluster that the command does not name, for example in a drill |
+| `promote` calls the former side | It helps only if that is reachable. We first rejected it, because `replicate` does the same, and because it can stop a cluster that the command does not name |
 
 The order of two promotions has the same limit. If no message has passed between them, only the wall clocks can order them. A difference of the clocks that exceeds the time between the promotions
 keeps the earlier one active. `standby lost` then prints the writes of the other.
 
-**Objections of a reviewing tester (a model), both accepted and open.**
+**Objections of a reviewing tester (a model), both accepted.**
 
-- The argument needs a complete cut, and the reported bug had none. `standby promote --address FORMER --standby NEW` ignores `--address`, so without `replicate` a reachable former cluster keeps serving.
-  Neither reason of the table's third row applies: no `replicate` runs, and the command names the cluster. The command could try to supersede that side within a timeout, and print the result.
-- Only the clocks can order two promotions, but nothing forces an automatic choice. Close generations could stay `conflicting` for the operator.
+- The argument needs a complete cut, and the reported bug had none. `standby promote --address FORMER --standby NEW` ignored `--address`, so without `replicate` a reachable former cluster kept serving.
+  That is [fixed](bugs/0.4.0-D10-promotion-ignores-a-reachable-cluster.md).
+- Only the clocks can order two promotions, but nothing forces an automatic choice. Close generations could stay `conflicting` for the operator. This is open.
 
-The test `known_issue_isolated_former_side_stops_after_a_promotion` shows the first case.
+The test `known_issue_isolated_former_side_stops_after_a_promotion` shows the complete cut.

@@ -63,6 +63,8 @@ pub enum Goal {
     Promote(Side),
     /// The same, and a partition that is being seeded becomes active without any key.
     PromoteIncomplete(Side),
+    /// Stops each partition of this side that a promotion of the other outranks. No partition waits for another one.
+    Supersede(Side),
 }
 
 /// The sizes and the pace of an [`Agent`].
@@ -211,7 +213,7 @@ impl Agent {
             partition_count,
             started_at: now,
             timers: tasks.keys().map(|&partition| Reverse((get_start(partition), partition))).collect(),
-            unchecked_count: if goal == Goal::Replicate { 0 } else { tasks.len() },
+            unchecked_count: if matches!(goal, Goal::Replicate | Goal::Supersede(_)) { 0 } else { tasks.len() },
             unfinished_count: tasks.len(),
             tasks,
             admitted_partitions: BTreeSet::new(),
@@ -412,6 +414,10 @@ impl Agent {
         let state = task.pair.get_state();
         task.is_finished = match self.goal {
             Goal::Replicate => return Ok(()),
+            Goal::Supersede(side) => {
+                task.is_finished = task.pair.supersede_side(side).is_none();
+                return Ok(());
+            }
             Goal::Inspect => true,
             Goal::Attach { side, replacement } => task.pair.attach_side(side, replacement)?.is_none(),
             Goal::Promote(side) | Goal::PromoteIncomplete(side) => {
@@ -443,6 +449,7 @@ impl Agent {
         let is_overdue = task.update_seal(now);
         match self.goal {
             Goal::Inspect => None,
+            Goal::Supersede(side) => task.pair.supersede_side(side),
             Goal::Attach { side, replacement } => {
                 task.pair.attach_side(side, replacement).ok()?.map(Step::from)
             }

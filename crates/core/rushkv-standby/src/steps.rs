@@ -161,6 +161,13 @@ impl PairStatus {
         self.build_write(side, generation, Role::Active(activation))
     }
 
+    /// Returns the step that stops `side`, if both sides claim the partition and the other one outranks it.
+    pub(crate) fn supersede_side(&self, side: Side) -> Option<Step> {
+        let is_outranked =
+            self.get_state() == PairState::Conflicting && self.find_source() == Some(side.get_other());
+        self.choose_step(false, false).filter(|_| is_outranked)
+    }
+
     /// Returns why `side` cannot be promoted. An incomplete copy can only if `discards_seeding`.
     pub(crate) fn check_promotion(&self, side: Side, discards_seeding: bool) -> Result<(), &'static str> {
         match self.get_status(side).map(|status| &status.record) {

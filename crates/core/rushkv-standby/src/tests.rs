@@ -160,6 +160,19 @@ fn assert_superseded(pair: &PairStatus, cursor: LogCursor) {
 }
 
 #[test]
+fn supersession_stops_only_an_outranked_side() {
+    let (mut model, goal) = (Model::new(), Goal::Supersede(Side::First));
+    assert_eq!(model.run_goal([EAST, WEST], goal).unwrap().get_state(), PairState::Following);
+    let cursor = model.append_write(EAST);
+    model.run_goal([EAST, WEST], PROMOTE).unwrap();
+    assert_eq!(model.run_goal([WEST, EAST], goal).unwrap().get_state(), PairState::Conflicting);
+    assert_eq!(model.run_goal([NORTH, WEST], goal).unwrap().get_state(), PairState::Unpaired);
+    let pair = model.run_goal([EAST, WEST], goal).unwrap();
+    assert_eq!((pair.get_state(), pair.find_source()), (PairState::Superseded, Some(Side::Second)));
+    assert!(pair.find_lost_position(Side::First).unwrap().cursor.entry.version <= cursor.entry.version);
+}
+
+#[test]
 fn side_that_was_promoted_last_stays_active() {
     let mut model = Model::new();
     model.run_goal([EAST, WEST], PROMOTE).unwrap();

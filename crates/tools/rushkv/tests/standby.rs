@@ -375,16 +375,45 @@ fn promotion_reports_the_lost_writes_and_the_former_side_is_seeded_again() {
     assert!(!Command::new(BINARY).args(["standby", "status"]).output().unwrap().status.success());
 }
 
-/// Returns a pair whose second side has been promoted while no agent was running.
-fn start_promoted_pair() -> [TestCluster; 2] {
+/// Returns a pair without an agent, whose second side lacks one write.
+fn start_lagging_pair() -> [TestCluster; 2] {
     let [first, second] = start_pair();
     attach_standby(&first, &second, "");
     let agent = Process(create_command(&first, &second, "replicate").spawn().unwrap());
     wait_for_standby(&first, &second);
     drop(agent);
     common::execute_on_primary(&first.list_addresses()[0], "SET lost 1");
-    run_command(&first, &second, "promote --accept-data-loss").unwrap();
     [first, second]
+}
+
+/// Returns a pair whose second side has been promoted while the first was unreachable.
+fn start_promoted_pair() -> [TestCluster; 2] {
+    let [first, second] = start_lagging_pair();
+    let silent_server = TcpListener::bind("127.0.0.1:0").unwrap();
+    let output = promote_standby(&second, &["--address", &silent_server.local_addr().unwrap().to_string()]);
+    assert!(String::from_utf8_lossy(&output.stderr).contains("may still accept writes"), "{output:?}");
+    [first, second]
+}
+
+fn promote_standby(standby: &Cluster, options: &[&str]) -> std::process::Output {
+    let addresses = standby.list_addresses().join(",");
+    let arguments = ["standby", "promote", "--accept-data-loss", "--standby", &addresses];
+    let output = Command::new(BINARY).args(arguments).args(options).output().unwrap();
+    assert!(output.status.success(), "{output:?}");
+    output
+}
+
+#[test]
+fn promotion_stops_a_former_side_that_answers() {
+    for has_address in [true, false] {
+        let [first, second] = start_lagging_pair();
+        let options = ["--address", &first.list_addresses()[0]];
+        promote_standby(&second, if has_address { &options } else { &[] });
+        let status = run_command(&first, &second, "status").unwrap_err().to_string();
+        assert!(status.contains("serves 0 partitions") && status.contains("8 superseded"), "{status}");
+        let event: Value = serde_json::from_str(&run_command(&first, &second, "lost").unwrap()).unwrap();
+        assert_eq!(event["key"], "lost");
+    }
 }
 
 #[test]

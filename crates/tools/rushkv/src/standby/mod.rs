@@ -11,6 +11,7 @@ use std::time::Duration;
 use anyhow::{Context, bail, ensure};
 use rushkv_cli_support::address::resolve_address;
 use rushkv_cli_support::progress::Progress;
+use rushkv_client::ClientConfig;
 use rushkv_runtime::{bind_listener, serve_monitoring};
 use rushkv_standby::{Agent, Goal, Replacement, Side};
 use rushkv_types::PartitionId;
@@ -19,6 +20,8 @@ use self::driver::{Driver, create_config};
 
 /// A command fails once no partition has finished for this long.
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(30);
+/// The same for the attempt of a promotion to stop the former cluster, which is often unreachable.
+const SUPERSESSION_TIMEOUT: Duration = Duration::from_secs(6);
 
 /// The arguments of `rushkv standby`.
 #[derive(clap::Args)]
@@ -73,7 +76,7 @@ enum StandbyCommand {
     },
     /// Makes the cluster at --standby active, and the other one its standby. It loses nothing.
     Switch,
-    /// Makes the cluster at --standby active without the other one. Stop that or its traffic first.
+    /// Makes the cluster at --standby active without the other one, and stops that if it answers. Stop it or its traffic first.
     Promote {
         /// Confirms the loss of the writes that the standby lacks. Without it, the command only shows what the standby has.
         #[arg(long)]
@@ -107,7 +110,7 @@ async fn run_command(arguments: &StandbyArguments) -> anyhow::Result<()> {
     let standby_config =
         create_config(standby_addresses, standby_credentials.as_deref().or(credentials.as_deref()))?;
     let requires_all = !matches!(command, StandbyCommand::Replicate { .. } | StandbyCommand::Status { .. });
-    let driver = Driver::connect([config.clone(), Some(standby_config)], partitions, requires_all).await?;
+    let driver = Driver::connect([config.clone(), Some(standby_config.clone())], partitions, requires_all).await?;
     if matches!(command, StandbyCommand::Attach { .. } | StandbyCommand::Switch) {
         driver.check_feature_versions().await?;
     }
@@ -144,7 +147,8 @@ async fn run_command(arguments: &StandbyArguments) -> anyhow::Result<()> {
         }
         StandbyCommand::Promote { accept_data_loss, discard_seeding } => {
             let goal = if discard_seeding { Goal::PromoteIncomplete } else { Goal::Promote };
-            promote_standby(&driver, goal(Side::Second), accept_data_loss).await?
+            let agent = promote_standby(&driver, goal(Side::Second), accept_data_loss).await?;
+            report_supersession(stop_former_cluster(arguments, &agent, standby_config).await)
         }
         StandbyCommand::Lost => {
             lost_writes::print_lost_writes(
@@ -165,7 +169,7 @@ async fn run_goal(driver: &Driver, goal: Goal) -> anyhow::Result<Agent> {
     driver.run_agent(goal, PROGRESS_TIMEOUT, report).await
 }
 
-async fn promote_standby(driver: &Driver, goal: Goal, accept_data_loss: bool) -> anyhow::Result<()> {
+async fn promote_standby(driver: &Driver, goal: Goal, accept_data_loss: bool) -> anyhow::Result<Agent> {
     let agent = run_goal(driver, if accept_data_loss { goal } else { Goal::Inspect }).await?;
     let positions = status::format_positions(&status::list_positions(&agent, Side::Second));
     if !accept_data_loss {
@@ -175,6 +179,36 @@ async fn promote_standby(driver: &Driver, goal: Goal, accept_data_loss: bool) ->
     println!(
         "{positions}promoted; later writes of the other cluster are lost, and `rushkv standby lost` prints them once it returns"
     );
+    Ok(agent)
+}
+
+/// Prints the `result` of [`stop_former_cluster`]. The promotion has succeeded in either case.
+fn report_supersession(result: anyhow::Result<()>) {
+    match result {
+        Ok(()) => println!("the other cluster has stopped serving these partitions"),
+        Err(error) => eprintln!(
+            "warning: the other cluster may still accept writes, until `rushkv standby replicate` reaches it: {error:#}"
+        ),
+    }
+}
+
+/// Supersedes the other side of the finished `promotion`. Without --address, it uses the addresses in the records of the promoted side.
+async fn stop_former_cluster(
+    arguments: &StandbyArguments,
+    promotion: &Agent,
+    standby_config: ClientConfig,
+) -> anyhow::Result<()> {
+    let addresses = match arguments.addresses.is_empty() {
+        true => status::list_peer_addresses(promotion, Side::Second),
+        false => arguments.addresses.clone(),
+    };
+    ensure!(!addresses.is_empty(), "its addresses are unknown");
+    let credentials = arguments.credentials.as_deref().or(arguments.standby_credentials.as_deref());
+    let configs = [Some(create_config(&addresses, credentials)?), Some(standby_config)];
+    let driver = Driver::connect(configs, &arguments.partitions, true).await?;
+    let agent = driver.run_agent(Goal::Supersede(Side::First), SUPERSESSION_TIMEOUT, |_, _| {}).await?;
+    let active_count = status::count_active_partitions(&agent, Side::First);
+    ensure!(active_count == 0, "it serves {active_count} partitions ({})", status::summarize_states(&agent));
     Ok(())
 }
 

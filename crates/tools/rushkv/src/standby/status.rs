@@ -66,12 +66,24 @@ fn is_active(pair: &PairStatus, side: Side) -> bool {
     })
 }
 
+/// Returns the number of partitions that `side` serves.
+pub fn count_active_partitions(agent: &Agent, side: Side) -> usize {
+    agent.iter_partitions().filter(|(_, pair, _)| is_active(pair, side)).count()
+}
+
+/// Returns the addresses of the other cluster that the records of `side` have.
+pub fn list_peer_addresses(agent: &Agent, side: Side) -> Vec<String> {
+    let records = agent.iter_partitions().filter_map(|(_, pair, _)| pair.get_status(side)?.record.as_ref());
+    let addresses: BTreeSet<_> = records.flat_map(|record| &record.peer.addresses).cloned().collect();
+    addresses.into_iter().collect()
+}
+
 /// Returns the output of `standby status`.
 pub fn format_status(agent: &Agent) -> String {
     let describe_side = |(side, option): (Side, &str)| {
         let cluster =
             agent.iter_partitions().find_map(|(_, pair, _)| Some(pair.get_status(side)?.location.cluster));
-        let active_count = agent.iter_partitions().filter(|(_, pair, _)| is_active(pair, side)).count();
+        let active_count = count_active_partitions(agent, side);
         cluster.map_or(format!("{option}: unreachable"), |cluster| {
             format!("{option}: cluster {cluster} serves {active_count} partitions")
         })
