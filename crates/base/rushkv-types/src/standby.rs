@@ -3,6 +3,7 @@
 //! Each side stores a [`ControlRecord`] with the partition's data. It changes only by a compare-and-swap, in the same log entry as
 //! the data that it describes. So a repeated or late request has no effect, and any number of agents may run.
 
+use std::collections::BTreeSet;
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
@@ -11,7 +12,7 @@ use serde_bytes::ByteBuf;
 use crate::extension::{Extension, Extensions};
 use crate::frame::{append_value, take_value};
 use crate::retention::{LogCursor, LogGap};
-use crate::{Address, ClusterId, WallTime};
+use crate::{Address, ClusterId, ClusterMap, Epoch, PartitionId, WallTime};
 
 /// The first byte of a request, of a reply and of a stored record.
 const FORMAT_VERSION: u8 = 1;
@@ -68,6 +69,36 @@ pub struct Location {
     pub cluster: ClusterId,
     /// The addresses.
     pub addresses: Vec<Address>,
+}
+
+impl Location {
+    /// The peer of a partition that has lost its record.
+    pub const UNKNOWN: Self = Self { cluster: ClusterId(0), addresses: Vec::new() };
+}
+
+/// The extension of a map with the partitions that their primaries have last reported as inactive. It outlives their data, so
+/// that a forced recovery does not activate them.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct InactivePartitions(pub BTreeSet<PartitionId>);
+
+impl Extension for InactivePartitions {
+    const TAG: &'static str = "map-inactive-partitions";
+}
+
+impl InactivePartitions {
+    /// Returns the partitions in `map`.
+    pub fn read_from(map: &ClusterMap) -> Self {
+        map.extensions.get().ok().flatten().unwrap_or_default()
+    }
+}
+
+/// The extension of a heartbeat with a report: the server's primaries for which [`InactivePartitions`] is outdated, each with
+/// whether it is inactive.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ActivityChanges(pub Vec<(PartitionId, bool)>);
+
+impl Extension for ActivityChanges {
+    const TAG: &'static str = "activity-changes";
 }
 
 /// The last write of the active side that a standby has.
@@ -147,7 +178,7 @@ pub struct ControlRecord {
     pub sequence: u64,
     /// Increases with each activation of either side. Of two active sides, the one with the higher generation stays active.
     pub generation: u64,
-    /// The other side. It has no address if a salvage has lost the record.
+    /// The other side. It is [`Location::UNKNOWN`] if a salvage or a forced recovery has lost the record.
     pub peer: Location,
     /// The role.
     pub role: Role,
@@ -171,6 +202,8 @@ pub struct ControlHistory {
     pub activation: Option<ActivationPoint>,
     /// The last record for each cluster that was replaced as the peer while this side was active. The newest is the first.
     pub former_records: Vec<ControlRecord>,
+    /// The latest forced recovery before the write of the current record.
+    pub recovery_epoch: Epoch,
 }
 
 impl Extension for ControlHistory {
@@ -183,6 +216,7 @@ impl ControlHistory {
 
     /// Records that `new` replaces `old` in the entry after `cursor`.
     pub fn record_change(&mut self, old: Option<&ControlRecord>, new: &ControlRecord, cursor: LogCursor) {
+        self.recovery_epoch = cursor.recovery_epoch;
         let Some(old) = old else { return };
         let create_point = |cursor, generation| {
             Some(ActivationPoint { cursor, generation, was_standby: old.role != Role::Sealed })

@@ -483,6 +483,7 @@ impl Leader {
             self.lost_replies.record_heartbeat(sender.store, report.unanswered_duration);
         }
         let kept_data_change = state.find_kept_data_change(sender, &heartbeat);
+        let activity_change = state.find_activity_change(sender, &heartbeat);
         self.service_times.record_heartbeat(&state.map, sender, &heartbeat, now);
         if self.liveness.record_heartbeat(&state.map, sender, heartbeat, now) {
             self.supervisor.request_run();
@@ -490,7 +491,7 @@ impl Leader {
         if state.count_new_snapshots(sender, snapshot_count) > 0 {
             consensus.propose_command(host, &Command::CountSnapshots { member: sender, snapshot_count });
         }
-        if let Some(command) = kept_data_change {
+        for command in kept_data_change.into_iter().chain(activity_change) {
             consensus.propose_command(host, &command);
         }
     }

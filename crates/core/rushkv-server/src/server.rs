@@ -514,6 +514,7 @@ impl Server {
         self.superseded_writes.retain_connections(host, |id| self.clients.get_connection(id).is_some());
         self.advance_reply_timeouts();
         self.wake_clock_checks();
+        self.report_activity_changes();
         self.recall_stalled_reads(host);
         self.expire_waiting_requests(host, self.now);
         self.expire_uncommitted_replies(host, self.now);

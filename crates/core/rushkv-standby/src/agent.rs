@@ -213,7 +213,11 @@ impl Agent {
             partition_count,
             started_at: now,
             timers: tasks.keys().map(|&partition| Reverse((get_start(partition), partition))).collect(),
-            unchecked_count: if matches!(goal, Goal::Replicate | Goal::Supersede(_)) { 0 } else { tasks.len() },
+            unchecked_count: if matches!(goal, Goal::Replicate | Goal::Supersede(_)) {
+                0
+            } else {
+                tasks.len()
+            },
             unfinished_count: tasks.len(),
             tasks,
             admitted_partitions: BTreeSet::new(),

@@ -2,7 +2,9 @@
 //! write replaces is known to be current.
 
 use rushkv_types::retention::{LogCursor, LogGap};
-use rushkv_types::standby::{Activation, ControlRecord, ReplicaPosition, Role, TransferData, TransferStatus};
+use rushkv_types::standby::{
+    Activation, ControlRecord, Location, ReplicaPosition, Role, TransferData, TransferStatus,
+};
 
 use crate::{PairState, PairStatus, Replacement, Side};
 
@@ -56,7 +58,12 @@ impl PairStatus {
         let Some(target) = self.find_record(side) else {
             // The standby is new, or has lost its data in a recovery. Only an operator deletes keys.
             let role = if status.key_count == 0 { Role::Empty } else { Role::Superseded };
-            return write(source.generation, role).filter(|_| status.record.is_none());
+            let is_lost =
+                |record: &ControlRecord| record.peer == Location::UNKNOWN && record.role == Role::Empty;
+            return match &status.record {
+                None => write(source.generation, role),
+                Some(record) => write(source.generation, Role::Empty).filter(|_| is_lost(record)),
+            };
         };
         match (&target.role, &source.role) {
             _ if let Some(cursor) = self.find_switchover_cursor() => {

@@ -11,7 +11,7 @@ use rushkv_types::standby::{
 use rushkv_types::storage::{
     Engine, LostTables, PartWriter, REPLICA_PREFIX_BYTES, Scan, StorageResult, WriteBatch, get_replica_prefix,
 };
-use rushkv_types::{ClusterId, ReplicaId, SLOT_COUNT, Slot, Version};
+use rushkv_types::{ReplicaId, SLOT_COUNT, Slot, Version};
 
 use crate::partition::read_stored_state;
 use crate::payload::{Mode, PartitionState};
@@ -137,9 +137,8 @@ fn salvage_control_record(
         }
         return Ok(());
     }
-    let unknown_peer = Location { cluster: ClusterId(0), addresses: Vec::new() };
     let unknown_record =
-        ControlRecord { sequence: 0, generation: 0, peer: unknown_peer, role: Role::Superseded };
+        ControlRecord { sequence: 0, generation: 0, peer: Location::UNKNOWN, role: Role::Superseded };
     let (mut record, history) = stored.unwrap_or((unknown_record, ControlHistory::default()));
     record.role = match record.role {
         _ if is_record_lost => Role::Superseded,

@@ -704,9 +704,11 @@ impl<Stream: AsyncRead + AsyncWrite + Unpin> Connection<Stream> {
         let check_interval = if self.is_stopping { CLOSE_CHECK_INTERVAL } else { PRESSURE_CHECK_INTERVAL };
         let output_delay = self.get_output_delay();
         let pause_interval = self.socket.output.pause_offset.map(|_| {
-            ((read_clock() - self.output_pause.1) / 4).clamp(MIN_PAUSE_CHECK_INTERVAL, PRESSURE_CHECK_INTERVAL)
+            ((read_clock() - self.output_pause.1) / 4)
+                .clamp(MIN_PAUSE_CHECK_INTERVAL, PRESSURE_CHECK_INTERVAL)
         });
-        let check_interval = output_delay.or(pause_interval).or((needs_timer || self.is_stopping).then_some(check_interval));
+        let check_interval =
+            output_delay.or(pause_interval).or((needs_timer || self.is_stopping).then_some(check_interval));
         let mut check_timer = check_interval.map(|interval| Box::pin(sleep(interval)));
         let mut read_bytes = 0;
         poll_fn(|context| {

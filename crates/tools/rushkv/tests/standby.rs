@@ -435,6 +435,72 @@ fn lost_writes_are_printed_after_a_forced_recovery_of_the_former_side() {
     assert_eq!(event["key"], "lost");
 }
 
+/// Forces the recovery of all partitions of `cluster`, whose servers are running, and requires that none serves a client.
+fn assert_inactive_after_recovery(cluster: &Cluster, expected_error: &str) {
+    wait_until(TIMEOUT, || {
+        cluster.accept_data_loss(&[]).ok();
+        let replies: Vec<_> = (cluster.list_addresses().iter())
+            .flat_map(|address| {
+                ["GET lost", "SET lost 2"].map(|line| PlainClient::connect(address).execute_command(line))
+            })
+            .collect();
+        assert!(
+            replies.iter().all(|reply| reply.starts_with('-')),
+            "the standby has served a client: {replies:?}"
+        );
+        ensure!(replies.iter().any(|reply| reply.contains(expected_error)), "{replies:?}");
+        Ok(())
+    })
+    .unwrap();
+}
+
+/// Waits until the managers know that all partitions of `cluster` are inactive.
+fn wait_for_inactive_partitions(cluster: &Cluster) {
+    wait_until(TIMEOUT, || {
+        let status = cluster.fetch_status()?;
+        ensure!(status.partitions.iter().all(|partition| partition.is_inactive), "a partition is active");
+        Ok(())
+    })
+    .unwrap();
+}
+
+#[test]
+fn standby_that_loses_all_data_serves_no_client_and_is_seeded_again() {
+    let [first, mut second] = start_lagging_pair();
+    wait_for_inactive_partitions(&second);
+    let servers = second.list_nodes(Role::Server);
+    second.kill_nodes(&servers).unwrap();
+    servers.iter().for_each(|name| second.wipe_node(name).unwrap());
+    second.restart_nodes(&servers).unwrap();
+    assert_inactive_after_recovery(&second, "is a standby that has lost its data");
+
+    let _agent = Process(create_command(&first, &second, "replicate").spawn().unwrap());
+    wait_for_standby(&first, &second);
+    second.wait_until_healthy(TIMEOUT).unwrap();
+    run_command(&first, &second, "switch").unwrap();
+    // Each new primary checks the recovery again, and must keep the activation that has followed it.
+    second.kill_nodes(&servers).unwrap();
+    second.restart_nodes(&servers).unwrap();
+    second.wait_until_healthy(TIMEOUT).unwrap();
+    assert_eq!(common::execute_on_primary(&second.list_addresses()[0], "GET lost"), "1");
+}
+
+#[test]
+fn standby_that_is_recovered_from_before_a_switchover_serves_no_client() {
+    let [mut first, second] = start_lagging_pair();
+    first.wait_until_healthy(TIMEOUT).unwrap();
+    // It reaches every member, also one that was evicted during the write.
+    wait_until(TIMEOUT, || first.run_admin(&["verify"])).unwrap();
+    let servers = first.list_nodes(Role::Server);
+    first.kill_nodes(&servers[..1]).unwrap();
+    wait_until(TIMEOUT, || run_command(&first, &second, "switch")).unwrap();
+    wait_for_inactive_partitions(&first);
+    first.kill_nodes(&servers[1..]).unwrap();
+    servers[1..].iter().for_each(|name| first.wipe_node(name).unwrap());
+    first.restart_nodes(&servers).unwrap();
+    assert_inactive_after_recovery(&first, "is served by cluster");
+}
+
 #[test]
 #[should_panic(expected = "the former side has acknowledged a write")]
 fn known_issue_isolated_former_side_stops_after_a_promotion() {

@@ -269,6 +269,9 @@ pub struct PartitionStatus {
     /// Its backups work and keep a primary that the managers do not hear, so it may serve despite `is_unavailable`.
     #[serde(default)]
     pub is_service_unknown: bool,
+    /// It is the standby of another cluster, and serves no client.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_inactive: bool,
     /// A member's disk is full, so it refuses writes that add data.
     #[serde(default)]
     pub has_full_disk: bool,

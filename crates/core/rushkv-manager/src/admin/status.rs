@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use rushkv_placement::{Move, Plan};
 use rushkv_types::retention::RetentionPolicy;
+use rushkv_types::standby::InactivePartitions;
 use rushkv_types::{Address, EntryId, PartitionId, REPLICA_COUNT, StoreId, StoreState};
 
 use super::archive::list_archive_warnings;
@@ -37,8 +38,13 @@ pub fn build_status(
 ) -> ClusterStatus {
     let state = &view.state;
     let plan = view.compute_plan(state.is_balance_paused);
-    let partitions: Vec<_> =
-        view.iter_partitions().map(|partition| describe_partition(view, &plan, partition)).collect();
+    let inactive_partitions = InactivePartitions::read_from(&state.map).0;
+    let partitions: Vec<_> = (view.iter_partitions())
+        .map(|partition| PartitionStatus {
+            is_inactive: inactive_partitions.contains(&partition),
+            ..describe_partition(view, &plan, partition)
+        })
+        .collect();
     let mut warnings = Vec::new();
     if partitions.is_empty() {
         warnings.push(format!("the initial placement waits for {} servers", state.initial_size.server_count));

@@ -10,6 +10,7 @@ mod events;
 mod feature_version;
 pub mod format1;
 mod history;
+mod inactive_partitions;
 mod kept_data;
 mod managers;
 mod placement_groups;
@@ -25,6 +26,7 @@ use rushkv_types::change_log::ChangeLog;
 use rushkv_types::control::Proposal;
 use rushkv_types::extension::Extensions;
 use rushkv_types::retention::RetentionPolicy;
+use rushkv_types::standby::ActivityChanges;
 use rushkv_types::{
     Address, ClusterId, ClusterMap, EntryId, Epoch, FeatureVersion, Member, PartitionId, StoreId, StoreInfo,
     StoreState, WallTime,
@@ -158,6 +160,11 @@ pub enum Command {
         restart_revision: u64,
         partitions: Vec<PartitionId>,
     },
+    /// The partitions of `primary` that have become active or inactive.
+    RecordActivity {
+        primary: Member,
+        changes: ActivityChanges,
+    },
 }
 
 /// What the leader must do after commands were applied.
@@ -244,6 +251,7 @@ impl ClusterState {
                 self.record_witnesses(restart_revision, &partitions)
             }
             Command::RecordKeptData { member, data } => self.record_kept_data(member, data),
+            Command::RecordActivity { primary, changes } => self.record_activity(primary, changes, effects),
             Command::Register { store, info, boot_id, previous_incarnation } => {
                 self.register_store(store, info, boot_id, previous_incarnation, effects);
             }

@@ -8,6 +8,7 @@ use super::starvation::StarvationMeter;
 use crate::clock::RunTime;
 use rushkv_types::Duration;
 use rushkv_types::server_details::{ArchiveReport, UsersDigest};
+use rushkv_types::standby::ActivityChanges;
 use rushkv_types::starvation::CpuUsage;
 use rushkv_types::storage::StorageError;
 
@@ -28,6 +29,7 @@ pub(crate) struct ServerHealth {
     pub is_excluded: bool,
     /// The number of pops whose undelivered items only this server has.
     pub pending_return_count: u32,
+    pub activity_changes: ActivityChanges,
     pub archive_report: Option<ArchiveReport>,
     pub users_digest: Option<UsersDigest>,
     /// The entries that the followers have appended since the previous report.

@@ -313,6 +313,9 @@ impl Replicator {
         if has_report && self.context.health.pending_return_count > 0 {
             heartbeat.extensions.set(&PendingReturnCount(self.context.health.pending_return_count));
         }
+        if has_report && !self.context.health.activity_changes.0.is_empty() {
+            heartbeat.extensions.set(&self.context.health.activity_changes);
+        }
         self.context.health.starvation.get_deficit().inspect(|deficit| heartbeat.extensions.set(deficit));
         self.send_to_manager(host, ManagerRequest::Heartbeat(heartbeat), false);
         let (context, map) = (&self.context, self.get_base_map());

@@ -2,6 +2,7 @@
 
 use rushkv_types::Duration;
 use rushkv_types::server_details::{ArchiveReport, CERTIFICATE_WARNING_SECONDS, ServerDetails, UsersDigest};
+use rushkv_types::standby::ActivityChanges;
 
 use super::Replicator;
 use crate::cluster::manager_link::compute_rate;
@@ -19,6 +20,15 @@ impl Replicator {
             self.context.manager.request_report();
             self.context.manager.request_contact();
         }
+    }
+
+    /// Sets what the next heartbeats say about the primaries that belong to a pair of clusters.
+    pub fn set_activity_changes(&mut self, changes: ActivityChanges) {
+        if !changes.0.is_empty() && changes != self.context.health.activity_changes {
+            self.context.manager.request_report();
+            self.context.manager.request_contact();
+        }
+        self.context.health.activity_changes = changes;
     }
 
     /// Sets what the next heartbeats say about the continuous backup.

@@ -1,8 +1,12 @@
 //! The first write of a partition after a forced recovery, which raises its versions. See [`rushkv_commands::recovery`].
+//!
+//! A standby can lose the record that makes it inactive. The managers therefore know the [`InactivePartitions`], whose first write
+//! replaces that record.
 
 use std::collections::BTreeMap;
 
 use rushkv_store::{Call, Ticket};
+use rushkv_types::standby::{ActivityChanges, InactivePartitions};
 use rushkv_types::{Epoch, FeatureVersion, PartitionId};
 
 use crate::Server;
@@ -33,6 +37,29 @@ impl Server {
         }
     }
 
+    /// Returns whether `partition` must serve nothing, because its check may find that it is a standby.
+    #[inline]
+    pub(crate) fn is_unchecked_standby(&self, partition: PartitionId) -> bool {
+        self.unchecked_recoveries.contains_key(&partition)
+            && InactivePartitions::read_from(self.replicator.get_map()).0.contains(&partition)
+    }
+
+    /// Tells the managers which primaries of this server have become active or inactive.
+    pub(crate) fn report_activity_changes(&mut self) {
+        // Only a cluster that has retained its log can belong to a pair.
+        if self.replicator.get_feature_version() < FeatureVersion::V2
+            || self.replicator.get_retention_policy().is_none()
+        {
+            return;
+        }
+        let recorded = InactivePartitions::read_from(self.replicator.get_map()).0;
+        let changes = self.promoted_partitions.iter().filter_map(|&partition| {
+            let is_inactive = self.store.find_committed_inactivity(partition)?;
+            (is_inactive != recorded.contains(&partition)).then_some((partition, is_inactive))
+        });
+        self.replicator.set_activity_changes(ActivityChanges(changes.collect()));
+    }
+
     fn check_recovery(&mut self, partition: PartitionId, ticket: Option<Ticket>) {
         self.unchecked_recoveries.insert(partition, None);
         if !self.replicator.is_serving(partition) {
@@ -42,6 +69,21 @@ impl Server {
         let cluster = self.replicator.get_cluster().expect("a primary has a cluster");
         let epoch = self.replicator.get_map().partitions[partition].recovery_epoch;
         let call = Call { ticket, next_version: Some(version), ..self.create_call(partition) };
+        if self.is_unchecked_standby(partition) {
+            match self.store.deactivate_recovered_standby(call, self.replicator.get_commit_cursor(partition))
+            {
+                Ok(None) => {}
+                Ok(Some(payload)) => {
+                    self.replicator.append_entry(partition, payload);
+                    self.unchecked_recoveries.remove(&partition);
+                    return;
+                }
+                Err(ticket) => {
+                    self.unchecked_recoveries.insert(partition, Some(ticket));
+                    return;
+                }
+            }
+        }
         match self.store.record_forced_recovery(call, (cluster, epoch)) {
             Ok(payload) => {
                 if let Some(payload) = payload {

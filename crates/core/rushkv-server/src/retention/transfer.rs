@@ -161,7 +161,7 @@ impl Server {
     #[inline]
     pub(crate) fn is_inactive_for(&self, header: &RequestHeader) -> bool {
         match self.store.get_mode(header.partition) {
-            Mode::Active => false,
+            Mode::Active if !self.is_unchecked_standby(header.partition) => false,
             _ if matches!(header.operation, Operation::Transfer | Operation::Verify) => false,
             // Any other operation waits for the cache, and is then attempted again.
             Mode::Unknown => {
@@ -173,7 +173,7 @@ impl Server {
                         | Operation::OpenExport(_)
                 )
             }
-            Mode::Inactive | Mode::Reset => true,
+            Mode::Active | Mode::Inactive | Mode::Reset => true,
         }
     }
 
@@ -190,6 +190,7 @@ impl Server {
         };
         host.count_event("server_request_referred");
         let cause = match record.peer.addresses.is_empty() {
+            true if record.role == Role::Empty => "is a standby that has lost its data".to_owned(),
             true => "is a salvaged standby".to_owned(),
             false => Referral::from(record).to_string(),
         };

@@ -5,8 +5,9 @@
 
 use rushkv_commands::recovery::{KnownHistory, compute_time_offset};
 use rushkv_commands::{Change, Header, Key, Keyspace, MutationBuffer, ObjectType};
+use rushkv_types::retention::LogCursor;
 use rushkv_types::standby::{
-    Activation, ControlHistory, ControlRecord, Role, decode_extended, encode_extended,
+    Activation, ControlHistory, ControlRecord, Location, Role, decode_extended, encode_extended,
 };
 use rushkv_types::{PartitionId, Version, WallTime};
 
@@ -58,6 +59,14 @@ impl Store {
         self.get_pending_state(id).map_or(Mode::Active, |state| state.mode)
     }
 
+    /// Returns whether a promoted partition is inactive, unless that is unknown or a write that changes it has not committed.
+    pub fn find_committed_inactivity(&self, id: PartitionId) -> Option<bool> {
+        let partition = self.partitions.get(id.to_index())?.as_ref()?;
+        let mode = partition.pending_state.mode;
+        (partition.is_writable() && mode == partition.get_committed_state().mode)
+            .then_some(mode != Mode::Active)
+    }
+
     /// Returns the difference between the versions that clients see and those of the log, or 0 without a cache.
     pub fn get_version_offset(&self, id: PartitionId) -> u64 {
         self.get_pending_state(id).map_or(0, |state| state.version_offset)
@@ -86,6 +95,47 @@ impl Store {
         })?;
         let key_count = get_partition(&self.partitions, call.partition).get_committed_state().key_count;
         Ok((record, history.unwrap_or_default(), key_count))
+    }
+
+    /// Returns the payload that deactivates a standby whose forced recovery has left it active, if it needs one, or the ticket of
+    /// [`Outcome::Waiting`]. The caller must append it after `cursor`, or else call [`Self::record_forced_recovery`].
+    pub fn deactivate_recovered_standby(
+        &mut self,
+        call: Call,
+        cursor: LogCursor,
+    ) -> Result<Option<&[u8]>, Ticket> {
+        let partition = get_partition_mut(&mut self.partitions, call.partition);
+        // The ticket of a write would wait for the end of this check.
+        if !partition.is_open {
+            return Err(self.block_read(call));
+        }
+        partition.has_unchecked_recovery = false;
+        let result = self.read_control_record(call);
+        let partition = get_partition_mut(&mut self.partitions, call.partition);
+        partition.has_unchecked_recovery = true;
+        let (old_record, mut history, key_count) = result?;
+        // An agent or an operator has written a record that follows the recovery.
+        if partition.pending_state.mode != Mode::Active || history.recovery_epoch >= cursor.recovery_epoch {
+            return Ok(None);
+        }
+        let record = match old_record.clone() {
+            Some(ControlRecord { sequence, generation, peer, .. }) => ControlRecord {
+                sequence: sequence + 1,
+                generation: generation + 1,
+                peer,
+                role: Role::Superseded,
+            },
+            None => {
+                let role = if key_count == 0 { Role::Empty } else { Role::Superseded };
+                ControlRecord { sequence: 0, generation: 0, peer: Location::UNKNOWN, role }
+            }
+        };
+        history.record_change(old_record.as_ref(), &record, cursor);
+        let outcome = self.write_control_record(call, (old_record.as_ref(), &record), &history, None);
+        assert!(matches!(outcome, Ok(Outcome::Write(_))), "a record without a payload yielded {outcome:?}");
+        get_partition_mut(&mut self.partitions, call.partition).has_unchecked_recovery = false;
+        self.unblock_requests(call.partition);
+        Ok(Some(get_partition(&self.partitions, call.partition).get_last_payload()))
     }
 
     /// Returns an empty batch for the committed entries of a promoted partition, from any write to the last.

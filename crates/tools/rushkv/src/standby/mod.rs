@@ -110,7 +110,8 @@ async fn run_command(arguments: &StandbyArguments) -> anyhow::Result<()> {
     let standby_config =
         create_config(standby_addresses, standby_credentials.as_deref().or(credentials.as_deref()))?;
     let requires_all = !matches!(command, StandbyCommand::Replicate { .. } | StandbyCommand::Status { .. });
-    let driver = Driver::connect([config.clone(), Some(standby_config.clone())], partitions, requires_all).await?;
+    let driver =
+        Driver::connect([config.clone(), Some(standby_config.clone())], partitions, requires_all).await?;
     if matches!(command, StandbyCommand::Attach { .. } | StandbyCommand::Switch) {
         driver.check_feature_versions().await?;
     }
