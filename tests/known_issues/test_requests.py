@@ -93,7 +93,6 @@ class RequestTest(unittest.TestCase):
             self.assertNotEqual(popped_item, b"job", "a later write has taken the item")
             consumer.read_reply()
 
-    @known_issue("the retention is reset")
     def test_archive_keeps_its_retention_while_it_is_disabled(self) -> None:
         directory = self.enterContext(tempfile.TemporaryDirectory(prefix="rushkv-"))
         cluster = self.start_cluster(f"--server-option=archive={directory}")

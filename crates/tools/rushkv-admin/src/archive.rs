@@ -65,7 +65,7 @@ pub async fn run_archive(
             let client = connect()?;
             let status = client.fetch_status().await?;
             check_server_options(&client, &status).await?;
-            let current = status.retention.archive.unwrap_or(DEFAULT_POLICY);
+            let current = status.retention.archive.or(status.disabled_archive).unwrap_or(DEFAULT_POLICY);
             let policy = ArchivePolicy {
                 retention_ms: retention.unwrap_or(current.retention_ms),
                 interval_ms: interval.unwrap_or(current.interval_ms),

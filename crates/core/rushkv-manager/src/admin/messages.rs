@@ -181,6 +181,9 @@ pub struct ClusterStatus {
     /// What the cluster keeps of its log.
     #[serde(default)]
     pub retention: RetentionPolicy,
+    /// The last settings of the archive, while it is disabled.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub disabled_archive: Option<ArchivePolicy>,
     /// The latest reconfigurations, oldest first.
     pub events: Vec<ClusterEvent>,
 }

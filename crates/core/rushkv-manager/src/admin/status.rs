@@ -97,6 +97,7 @@ pub fn build_status(
         partitions,
         superseded,
         retention: RetentionPolicy::read_from(&view.state.map).unwrap_or_default(),
+        disabled_archive: state.find_disabled_archive(),
         events: state.events.iter_events().cloned().collect(),
         ..ClusterStatus::default()
     };

@@ -3,6 +3,7 @@
 //! A command carries its own preconditions (an epoch, an incarnation or a request id), which are checked
 //! when it is applied. A command that was built from stale soft state, or proposed twice, has no effect.
 
+mod archive_policy;
 mod commit_floors;
 mod configuration;
 mod dead_records;
@@ -348,6 +349,7 @@ impl ClusterState {
                 format!("the balancer is {}", if is_paused { "paused" } else { "running" })
             }
             AdminAction::SetRetention(policy) => {
+                self.record_archive_policy();
                 self.map.extensions.set(&policy);
                 self.map.revision += 1;
                 effects.involved_stores.extend(self.map.iter_current_stores());

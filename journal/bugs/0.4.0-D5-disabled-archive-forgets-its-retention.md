@@ -1,0 +1,7 @@
+# A disabled archive forgets its retention
+
+- **Found by** a tester (a model). After `enable --retention 30d` and `disable`, a plain `enable` set 7 days, and the servers pruned the rest.
+- **Cause:** the policy was the only record of the settings, and `disable` deleted it.
+- **Fix:** from feature version 2 on, the map keeps the former policy. The status reports it, and `enable` takes omitted options from it.
+- **Test:** `test_archive_keeps_its_retention_while_it_is_disabled`.
+- **Cost:** about 30 bytes in each map update of a cluster whose retention has changed with the archive on.
