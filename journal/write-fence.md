@@ -75,7 +75,6 @@ The client's own fence stays. It covers dropped futures, for which no deadline h
 
 - Deadlines, the challenge of a flush and the idle time need feature version 2. Until then, a closed connection's forwarded write is dropped, and the rest is as in 0.4.0. Clients of 0.4.0 send no deadline.
 - A stop of both of the primary's clocks extends a deadline until a peer or the manager shows it. A stop of the forwarder's clock shortens the age of a close.
-- A long write that has started before its deadline, such as a script, can be passed by reads of other clients until it is logged.
 - A call that fails before its deadline has only the client's fence: a dropped future, a refusal after an unanswered attempt, or an `RKV.ONCE` that the proxy fails because a plain write waits behind it.
 - The writes of a proxy's flow with a backlog of 256 KiB have no deadline, because it failed bulk loads. See `bugs/0.4.0-D12-write-deadlines-fail-bulk-loads.md`.
 - A hedged or spread read at a backup does not wait for an uncertain write.

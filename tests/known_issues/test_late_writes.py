@@ -59,7 +59,6 @@ class LateWriteTest(unittest.TestCase):
                 is_acknowledged and value == b"earlier", "the closed client has overwritten a later write"
             )
 
-    @known_issue("the uncertain script has taken effect after a read")
     def test_read_does_not_pass_an_uncertain_script_that_is_running(self) -> None:
         loop = "for index = 1, ARGV[1] do tostring(index + 0.5) end"
         start_time = time.monotonic()

@@ -323,6 +323,9 @@ impl Server {
         {
             self.superseded_writes.record_write(host, request, self.now);
         }
+        if header.has_passed_long_queue && is_write && header.write_deadline != Instant::NEVER {
+            self.hold_long_write(header, wait);
+        }
         let is_held = matches!(wait, Some(Wait::WriteCapacity(_) | Wait::LearnerPacing(..)));
         if is_held && is_large { Some(Wait::LongQueue(*partition)) } else { wait }
     }

@@ -5,6 +5,8 @@
 //! write as uncertain, or its client has closed. A confirmation therefore shows that every later command arrives behind the write.
 //!
 //! A hold that lasts too long drops its write, which the sender may repeat. No clock affects the order.
+//!
+//! A long native write can outlast its deadline after it has started. It then has a confirmed hold, from that deadline until it is logged.
 
 use std::collections::BTreeMap;
 
@@ -26,7 +28,7 @@ enum HoldState {
     Dropped,
 }
 
-/// A forwarded write that has reached its primary, and has not executed.
+/// A forwarded or long write that has reached its primary, and has not executed.
 struct Hold {
     connection: ConnectionId,
     destination: Destination,
@@ -164,6 +166,33 @@ impl Server {
         false
     }
 
+    /// Updates the hold of the long native write of `header`, whose attempt has ended with `wait`.
+    #[cold]
+    pub(crate) fn hold_long_write(&mut self, header: &RequestHeader, wait: Option<Wait>) {
+        match wait {
+            Some(Wait::Load(_)) if self.forwarding.holds.find_hold(header).is_none() => {
+                let started_at =
+                    self.now + (header.write_deadline - self.arrival_clock.adjust_time(self.now));
+                let Holds { by_scope, started_count } = &mut self.forwarding.holds;
+                *started_count += 1;
+                by_scope.entry(get_scope(header)).or_default().push(Hold {
+                    connection: header.origin.connection,
+                    destination: header.origin.destination,
+                    number: *started_count,
+                    challenge: 0,
+                    started_at,
+                    next_challenge_at: Instant::NEVER,
+                    state: HoldState::Confirmed,
+                    forwarder: None,
+                    is_long: true,
+                });
+            }
+            // It waits for one of the writes that it would hold.
+            Some(Wait::Keys) => self.end_hold(header),
+            _ => {}
+        }
+    }
+
     /// Returns whether a write of another connection holds the request of `header`. Drops those that are overdue.
     #[cold]
     fn follows_hold(&mut self, host: &mut dyn Host, header: &RequestHeader) -> bool {
@@ -220,7 +249,7 @@ impl Server {
     /// Ends the hold of the request of `header`, if it has one. The request has executed, or never will.
     #[inline]
     pub(crate) fn end_hold(&mut self, header: &RequestHeader) {
-        if (is_tunnel(header.origin.connection) || is_forwarded_flush(header))
+        if (is_tunnel(header.origin.connection) || is_forwarded_flush(header) || header.has_passed_long_queue)
             && let Some(holds) = self.forwarding.holds.by_scope.get_mut(&get_scope(header))
         {
             for hold in holds.extract_if(.., |hold| hold.belongs_to(header)) {
