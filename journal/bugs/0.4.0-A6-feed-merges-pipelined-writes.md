@@ -22,5 +22,4 @@ The archive still reads the entry as one write. A checkpoint can end at one of t
 
 **Test.** `feed::each_write_of_a_pipeline_has_its_own_event_and_version` of the proxy.
 
-**Open.** A consumer whose cursor is trimmed gets a gap even if the trimmed entries had no write, such as the empty entry of a new primary. A replica would have to record the range of those entries when
-it trims them. Test: `known_issue_trimmed_entries_without_a_write_are_a_gap`.
+A [gap without a missed write](0.4.0-feed-gap-without-a-missed-write.md) has its own entry.

@@ -139,11 +139,24 @@ impl RetentionUpdate {
                     .zip(start.time)
                     .is_none_or(|(end, start)| end.saturating_sub(start) >= bounds.duration_ms / TRIM_DIVISOR)
         };
+        // A consumer that has read all writes is behind the empty entries of later primaries. A mark separates those, and they
+        // expire only with the next write.
+        let writes = entries
+            .iter_entries()
+            .filter(|(_, payload)| !payload.is_empty() && !is_continued_payload(payload));
+        let last_write = writes.last().map(|(entry, _)| entry);
         for (entry, payload) in entries.iter_entries() {
             end = Mark { entry, time: self.now, total_bytes: end.total_bytes + payload.len() as u64 };
-            let is_last = entry.version == entries.get_last_version();
+            let is_last = entry.version == entries.get_last_version() || Some(entry) == last_write;
             if is_last || (!is_continued_payload(payload) && exceeds_size(&marks[marks.len() - 1], &end)) {
-                if matches!(&marks[..], [.., start, _] if !exceeds_fraction(start, &end)) {
+                let is_replaced = match &marks[..] {
+                    [.., start, last] if last.total_bytes == end.total_bytes => {
+                        start.total_bytes == last.total_bytes
+                    }
+                    [.., start, _] => !exceeds_fraction(start, &end),
+                    _ => false,
+                };
+                if is_replaced {
                     marks.pop();
                 }
                 marks.push(end);
@@ -152,10 +165,10 @@ impl RetentionUpdate {
         let is_expired = |mark: &Mark| {
             self.now.zip(mark.time).is_some_and(|(now, time)| now.saturating_sub(time) > bounds.duration_ms)
         };
-        while let [start, next, ..] = &marks[..]
-            && (is_expired(next) || end.total_bytes - start.total_bytes > bounds.max_bytes)
+        while let Some(index) = marks.iter().position(|mark| mark.total_bytes > marks[0].total_bytes)
+            && (is_expired(&marks[index]) || end.total_bytes - marks[0].total_bytes > bounds.max_bytes)
         {
-            marks.remove(0);
+            marks.drain(..index);
         }
         marks
     }

@@ -72,17 +72,19 @@ fn retained_log_is_bounded_and_is_deleted_when_the_feed_is_off() {
 }
 
 #[test]
-#[should_panic(expected = "no longer retained")]
-fn known_issue_trimmed_entries_without_a_write_are_a_gap() {
+fn expired_entries_without_a_write_are_no_gap() {
     let script = &mut Script::start_cluster(1, |plan| plan.tuning.checkpoint_interval_ms = 100);
-    let retention = Some(LogRetention { duration_ms: 1_000, ..LogRetention::default() });
+    let retention = Some(LogRetention { duration_ms: 10_000, ..LogRetention::default() });
     script.execute_admin_request(&AdminRequest::SetLogRetention { retention });
-    script.execute_command("SET key value");
+    script.run_for(1_000);
+    script.execute_command(&format!("SET key {}", "v".repeat(1_000)));
+    script.wait_until(|script| measure_retained_bytes(script) > 1_000);
     let replicator = script.simulation.cluster.get_replicator(script.get_primary()).unwrap();
     let cursor = replicator.get_commit_cursor(PartitionId(0));
     // The next primary logs an empty entry.
     script.inject_fault(&[script.get_primary()], POWER_LOSS, 500);
-    script.run_for(10_000);
+    script.run_for(30_000);
+    assert!(measure_retained_bytes(script) < 1_000, "the write has not expired");
     let replicator = script.simulation.cluster.get_replicator(script.get_primary()).unwrap();
     let log = replicator.open_retained_log(PartitionId(0), Some(cursor)).unwrap().unwrap();
     let engine = script.simulation.world.machines[script.get_primary()].device.get_engine();
