@@ -7,7 +7,8 @@ use std::collections::BTreeMap;
 
 use rushkv_manager::admin::{AdminReply, AdminRequest, PartitionRecovery};
 use rushkv_replication::{DAMAGED_MARKER, RELEASED_MARKER, SUPERSEDED_MARKER};
-use rushkv_types::{Member, PartitionId};
+use rushkv_types::superseded::RecoveryPoints;
+use rushkv_types::{Configuration, Epoch, Member, PartitionId};
 
 use crate::cluster::ClusterNode;
 use crate::driver::{Endpoint, SECOND, Time};
@@ -22,6 +23,9 @@ use crate::simulation::Simulation;
 const OPERATOR_DELAY: Time = 20 * SECOND;
 /// The time for which `admin status` may still report a partition as healthy after its members have stopped.
 const DETECTION_DELAY: Time = 3 * SECOND;
+/// The events after which some server has writes that its partition lacks.
+const SUPERSESSION_PROBES: [&str; 3] =
+    ["replication_replica_diverged", "replication_replica_superseded", "replication_tail_superseded"];
 
 /// A recovery with data loss whose effect has not been checked yet.
 struct AcceptedLoss {
@@ -83,10 +87,11 @@ impl Simulation {
     pub(crate) fn discard_quarantined_replicas(&mut self) -> Result<(), Violation> {
         for machine in self.cluster.get_servers() {
             let disk = self.world.machines[machine].device.get_storage().disk;
-            let discard_data = || match self.is_kept_by_managers(machine) {
-                true => disk.rename_file(DAMAGED_MARKER, RELEASED_MARKER),
-                false => disk.remove_file(SUPERSEDED_MARKER),
-            };
+            let discard_data =
+                || match self.is_kept_by_managers(machine) && self.may_have_abandoned_writes(machine) {
+                    true => disk.rename_file(DAMAGED_MARKER, RELEASED_MARKER),
+                    false => disk.remove_file(SUPERSEDED_MARKER),
+                };
             if matches!(self.cluster.nodes[machine], Some(ClusterNode::Quarantine(_)))
                 && discard_data().and_then(|()| disk.sync_directory()).is_ok()
             {
@@ -113,6 +118,18 @@ impl Simulation {
                 .partitions
                 .iter()
                 .all(|configuration| configuration.iter_full_members().filter(is_other).count() >= 2)
+    }
+
+    /// Returns whether the faults can have left writes only in the store of `machine`. If the managers keep any other store, the
+    /// operator does not empty it, and the cluster fails to converge.
+    fn may_have_abandoned_writes(&self, machine: Endpoint) -> bool {
+        let (map, store) = (&self.cluster.map, self.cluster.lineages[machine].store);
+        let find_points =
+            |configuration: &Configuration| configuration.extensions.get::<RecoveryPoints>().ok()?;
+        let mut points = map.partitions.iter().filter_map(find_points).flat_map(|points| points.0);
+        points.any(|point| Some(point.member.store) == store)
+            || map.partitions.iter().any(|configuration| configuration.recovery_epoch != Epoch::NONE)
+            || SUPERSESSION_PROBES.iter().any(|name| self.world.probe_counts.contains_key(name))
     }
 
     /// Stops the servers with a damaged table for the duration of a recovery, as the refusal of `admin recover` advises.

@@ -122,7 +122,7 @@ impl Clients {
         self.finished_flags.push(true);
     }
 
-    /// Lets a return restore the rest of a TTL of `key`.
+    /// Lets a return restore the rest of a TTL of `key`. The ledger of receipts checks its exact deadline.
     fn add_restored_ttl(&mut self, key: &str, now: Time) {
         self.add_uncertain_write(PARTITION_CLIENT, format!("PEXPIRE {key} 1 {}", MAX_TTL.as_millis()), now);
     }

@@ -517,7 +517,8 @@ impl PartitionRecord {
             if !result.map_err(|message| replica.create_violation(ViolationKind::Order, &message))? {
                 continue;
             }
-            self.receipts.record_commit(payload, &mut self.receipt_effects);
+            let result = self.receipts.record_commit(payload, &mut self.receipt_effects);
+            result.map_err(|message| replica.create_violation(ViolationKind::History, &message))?;
             // A recovery with data loss may commit the tail of a former member.
             if self.recovery_epoch == Epoch::NONE {
                 let result = world.fenced_writes.check_commit(payload);

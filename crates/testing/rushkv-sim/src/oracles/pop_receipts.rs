@@ -1,13 +1,14 @@
 //! Follows the receipts of blocking pops through the committed log of one partition.
 //!
 //! The history gets the pushes and dead letters that decide them. It then shows whether an item is delivered twice, and whether
-//! one whose receipt was confirmed has reached no client.
+//! one whose receipt was confirmed has reached no client. It cannot date a restored TTL, so the ledger compares the deadline itself.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use rushkv_commands::{Change, Keyspace, Mutation};
 use rushkv_resp::split_arguments;
 use rushkv_store::{CONTROL_KEY, FragmentJoiner, iter_entry_mutations};
+use rushkv_types::WallTime;
 
 /// A write of the cluster itself, with the key of its pop.
 pub enum ReceiptEffect {
@@ -27,6 +28,39 @@ struct Receipt {
     push: Vec<String>,
     /// Whether its key may have been deleted or have expired.
     may_be_cancelled: bool,
+    /// The index of its key's deadline at the pop in [`KeyDeadlines`].
+    deadline_index: usize,
+}
+
+/// The successive deadlines of each key that has had one.
+#[derive(Clone, Default)]
+struct KeyDeadlines(BTreeMap<Vec<u8>, Vec<Option<WallTime>>>);
+
+impl KeyDeadlines {
+    fn list_deadlines(&self, key: &[u8]) -> &[Option<WallTime>] {
+        self.0.get(key).map_or(&[None], Vec::as_slice)
+    }
+
+    fn get_current_index(&self, key: &[u8]) -> usize {
+        self.list_deadlines(key).len() - 1
+    }
+
+    fn record_deadline(&mut self, key: &[u8], deadline: Option<WallTime>) {
+        if self.list_deadlines(key).last() != Some(&deadline) {
+            self.0.entry(key.to_vec()).or_insert_with(|| vec![None]).push(deadline);
+        }
+    }
+
+    /// Checks that a return gives `key` a `deadline` that it has had since the pop at `first_index`.
+    fn check_return(&self, key: &[u8], first_index: usize, deadline: Option<WallTime>) -> Result<(), String> {
+        let expected = &self.list_deadlines(key)[first_index..];
+        expected.contains(&deadline).then_some(()).ok_or_else(|| {
+            format!(
+                "a return gives {} the deadline {deadline:?}, expected one of {expected:?}",
+                decode_text(key)
+            )
+        })
+    }
 }
 
 /// What the committed entries have done to the receipts of a partition.
@@ -39,6 +73,11 @@ pub(super) struct ReceiptLedger {
     abandoned_names: BTreeSet<Vec<u8>>,
     /// The keys whose pop record has a deadline.
     expiring_keys: BTreeSet<String>,
+    deadlines: KeyDeadlines,
+    /// The index in `deadlines` of the first blocking pop of each key. A return without a receipt names no other.
+    first_pop_indexes: BTreeMap<Vec<u8>, usize>,
+    /// A recovery or a seeding has replaced the log, so `deadlines` is not the history of the keys.
+    has_other_history: bool,
 }
 
 fn decode_text(bytes: &[u8]) -> String {
@@ -70,21 +109,30 @@ impl ReceiptLedger {
 
     /// Continues the log of a recovery, which ends with the `fragments` of an incomplete write.
     pub fn restart_log(&mut self, fragments: &[Vec<u8>]) {
-        self.joiner = FragmentJoiner::default();
+        (self.joiner, self.has_other_history) = (FragmentJoiner::default(), true);
         fragments.iter().for_each(|fragment| _ = self.joiner.push_entry(fragment));
     }
 
-    /// Takes the next committed `entry`, and appends its effects to `effects`.
-    pub fn record_commit(&mut self, entry: &[u8], effects: &mut Vec<ReceiptEffect>) {
-        let Ok(Some(payload)) = self.joiner.push_entry(entry) else { return };
+    /// Takes the next committed `entry`, and appends its effects to `effects`. Fails if it returns items with a wrong deadline.
+    pub fn record_commit(&mut self, entry: &[u8], effects: &mut Vec<ReceiptEffect>) -> Result<(), String> {
+        let Ok(Some(payload)) = self.joiner.push_entry(entry) else { return Ok(()) };
         let mutations: Vec<_> = iter_entry_mutations(&payload).into_iter().flatten().collect();
         let hidden_mutations = || mutations.iter().filter(|each| each.key.keyspace == Keyspace::Hidden);
         // A standby gets many writes in one entry, whose effects the history has from their source.
         let is_copy = mutations.iter().any(|each| each.key == CONTROL_KEY);
         let is_pop = hidden_mutations().any(|each| each.key.name.starts_with(b"pr"));
+        self.has_other_history |= is_copy;
+        // Each key that may get items back, with the index of its deadline at their pop.
+        let mut returns = BTreeMap::new();
         for Mutation { key, change } in hidden_mutations() {
             match (key.name, change) {
+                ([b'u', queue @ ..], Change::PutHeader(_)) => {
+                    returns.extend(self.first_pop_indexes.get(queue).map(|&index| (queue.to_vec(), index)));
+                }
                 ([b'q', queue @ ..], Change::PutHeader(header)) => {
+                    self.first_pop_indexes
+                        .entry(queue.to_vec())
+                        .or_insert(self.deadlines.get_current_index(queue));
                     let (queue, has_deadline) = (decode_text(queue), header.value[16..24] != [0; 8]);
                     if has_deadline || !is_pop {
                         self.cancel_receipts(|key| key == queue);
@@ -106,7 +154,9 @@ impl ReceiptLedger {
                     let push: Vec<_> =
                         split_arguments(release)[3..].iter().copied().map(decode_text).collect();
                     let may_be_cancelled = self.expiring_keys.contains(&push[1]);
-                    self.receipts.insert(key.name.to_vec(), Receipt { push, may_be_cancelled });
+                    let deadline_index = self.deadlines.get_current_index(push[1].as_bytes());
+                    self.receipts
+                        .insert(key.name.to_vec(), Receipt { push, may_be_cancelled, deadline_index });
                     self.open_names.insert(key.name.to_vec());
                 }
                 ([b'p', b'r', ..], change) => {
@@ -117,11 +167,27 @@ impl ReceiptLedger {
                     }
                     if let Some(receipt) = self.receipts.get(key.name).filter(|_| !is_copy) {
                         describe_decision(receipt, was_open, &mutations, effects);
+                        returns.entry(receipt.push[1].clone().into_bytes()).or_insert(receipt.deadline_index);
                     }
                 }
                 _ => {}
             }
         }
+        // A return that creates its key puts the header twice.
+        let headers = mutations.iter().filter_map(|Mutation { key, change }| match change {
+            Change::PutHeader(header) if key.keyspace == Keyspace::User => {
+                Some((key.name, header.expires_at))
+            }
+            _ => None,
+        });
+        for (key, &index) in returns.iter().filter(|_| !self.has_other_history) {
+            let header = headers.clone().rfind(|header| header.0 == key);
+            header.map_or(Ok(()), |(_, deadline)| self.deadlines.check_return(key, index, deadline))?;
+        }
+        for (key, deadline) in headers.collect::<BTreeMap<_, _>>() {
+            self.deadlines.record_deadline(key, deadline);
+        }
+        Ok(())
     }
 
     fn cancel_receipts(&mut self, is_selected: impl Fn(&str) -> bool) {
@@ -140,7 +206,7 @@ fn describe_decision(
     mutations: &[Mutation<'_>],
     effects: &mut Vec<ReceiptEffect>,
 ) {
-    let (Receipt { push, may_be_cancelled }, queue) = (receipt, &receipt.push[1]);
+    let (Receipt { push, may_be_cancelled, .. }, queue) = (receipt, &receipt.push[1]);
     let dead_letter_writes = list_dead_letter_writes(mutations);
     // The sweep of an abandoned receipt changes nothing else.
     if !was_open && dead_letter_writes.is_empty() {
@@ -167,4 +233,21 @@ fn describe_decision(
         effects.push(ReceiptEffect::Confirmation(queue.clone(), push[2..].iter().rev().cloned().collect()));
     }
     effects.extend(dead_letter_writes.into_iter().map(|write| ReceiptEffect::Write(queue.clone(), write)));
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn return_needs_a_deadline_that_its_key_has_had_since_the_pop() {
+        let mut deadlines = KeyDeadlines::default();
+        assert!(deadlines.check_return(b"queue", 0, Some(100)).is_err());
+        [None, Some(100), Some(200)].into_iter().for_each(|each| deadlines.record_deadline(b"queue", each));
+        let pop_index = deadlines.get_current_index(b"queue");
+        deadlines.record_deadline(b"queue", Some(300));
+        let results = [None, Some(100), Some(200), Some(201), Some(300)]
+            .map(|deadline| deadlines.check_return(b"queue", pop_index, deadline).is_ok());
+        assert_eq!(results, [false, false, true, false, true]);
+    }
 }
