@@ -15,7 +15,7 @@ use rushkv_proxy::Keyspace;
 use rushkv_resp::{encode_request, split_arguments};
 use rushkv_types::retention::ArchivePolicy;
 use rushkv_types::{
-    ClusterId, FeatureVersion, PartitionId, Slot, Version, WallTime, compute_slot, get_hash_key,
+    ClusterId, Epoch, FeatureVersion, PartitionId, Slot, Version, WallTime, compute_slot, get_hash_key,
     get_partition, get_slot_range,
 };
 use serde::Serialize;
@@ -26,7 +26,7 @@ use super::create::RETRY_TIMEOUT;
 use super::format::{create_parser, parse_command};
 use super::lease::{Expiry, Lease};
 use super::rebuilder::{History, OpenEngine, Rebuilder};
-use super::restore::{Batch, SourceHistory, advance_versions};
+use super::restore::{Batch, Records, SourceHistory, advance_versions};
 use super::restore_runs::{FixedResult, PROGRESS_KEY, RUNS_KEY, Run, fetch_run_ids, is_reserved_key};
 use super::target_checks::{check_partitions, fetch_cluster_time};
 use super::workers::Workers;
@@ -104,6 +104,8 @@ struct Restore<'a> {
     /// The source's partitions that may have a selected key, in order.
     partitions: Vec<PartitionId>,
     target_partition_count: u32,
+    /// The latest forced recovery of each partition of the target.
+    recovery_epochs: Vec<Epoch>,
     target: ClusterId,
     is_target_the_source: bool,
     /// That of the target's own archive.
@@ -207,6 +209,7 @@ pub async fn restore_archive(
         source: Rebuilder { archive, selection, time, history, scratch_directory, open_engine },
         partitions: options.list_partitions(partition_count)?,
         target_partition_count: status.partitions.len() as u32,
+        recovery_epochs: status.partitions.iter().map(|partition| partition.recovery_epoch).collect(),
         target: status
             .cluster
             .parse()
@@ -282,6 +285,22 @@ impl Restore<'_> {
         slots.map(|slot| get_partition(slot, self.target_partition_count)).collect()
     }
 
+    /// Returns the target's partitions that get writes whose `RKV.ONCE` records they may lack.
+    fn list_partitions_without_records(&self, work: &Work) -> BTreeSet<PartitionId> {
+        if !self.is_target_the_source {
+            return self.list_target_partitions();
+        }
+        let is_recovered = |&(partition, plan): &(&PartitionId, &RestorePlan)| {
+            plan.chain.snapshot.cursor.recovery_epoch != self.recovery_epochs[partition.to_index()]
+        };
+        work.partitions
+            .iter()
+            .zip(&work.plans)
+            .filter(is_recovered)
+            .map(|(&partition, _)| partition)
+            .collect()
+    }
+
     /// Performs the restore.
     async fn apply_run(&self, run: &mut Run) -> anyhow::Result<(Work, Vec<KeyTotals>)> {
         let store = &self.source.archive.store;
@@ -333,15 +352,22 @@ impl Restore<'_> {
             ensure!(remaining_ms >= MIN_UNPINNED_DURATION_MS, message);
             eprintln!("warning: {message}");
         }
-        if !self.is_target_the_source {
-            let may_be_retried = self.source.selection == KeySelection::All;
-            // An archive lacks the version offset, so the time stands for the keys that were deleted before its snapshot.
-            let time = work.result.time_ms;
-            let key_versions = work.plans.iter().map(|plan| plan.max_key_version);
-            let version = Some(key_versions.fold(Version(time.saturating_mul(1000)), Version::max));
-            let source = SourceHistory { time, version, may_be_retried };
-            advance_versions(&self.client, self.target_partition_count, source).await?;
-        }
+        // An archive lacks the version offset, so the time stands for the keys that were deleted before its snapshot.
+        let time = work.result.time_ms;
+        let key_versions = work.plans.iter().map(|plan| plan.max_key_version);
+        let version = Some(key_versions.fold(Version(time.saturating_mul(1000)), Version::max));
+        let lost_partitions = self.list_partitions_without_records(&work);
+        let find_records = |partition| match lost_partitions.contains(&partition) {
+            true => Some(Records::Lost),
+            false => (!self.is_target_the_source).then_some(Records::Complete),
+        };
+        advance_versions(
+            &self.client,
+            self.target_partition_count,
+            SourceHistory { time, version },
+            find_records,
+        )
+        .await?;
         run.fix_result(lease, work.result.clone()).await?;
         Ok(work)
     }

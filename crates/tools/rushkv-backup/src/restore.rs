@@ -80,9 +80,10 @@ pub async fn restore_backup(
     let source = SourceHistory {
         time: manifest.ended_at_ms.unwrap_or(manifest.started_at_ms),
         version: manifest.max_key_version,
-        may_be_retried: true,
     };
-    advance_versions(client, status.partitions.len() as u32, source).await.context("nothing was restored")?;
+    advance_versions(client, status.partitions.len() as u32, source, |_| Some(Records::Lost))
+        .await
+        .context("nothing was restored")?;
     let lease = lock_empty_cluster(client).await?;
 
     let (workers, config) =
@@ -111,24 +112,32 @@ pub(super) struct SourceHistory {
     pub time: WallTime,
     /// The highest version of a key, if it is recorded.
     pub version: Option<Version>,
-    /// The target replaces the source, so clients may repeat their `RKV.ONCE` requests there.
-    pub may_be_retried: bool,
 }
 
-/// Moves the versions of all partitions beyond any that a client can hold from `source`. See [`rushkv_commands::recovery`].
+/// Whether a partition has the `RKV.ONCE` records of all its writes after a restore.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Records {
+    Complete,
+    Lost,
+}
+
+/// Moves the versions beyond any that a client can hold from `source`, in each partition for which `find_records` has a result.
+/// See [`rushkv_commands::recovery`].
 pub(super) async fn advance_versions(
     client: &AdminClient,
     partition_count: u32,
     source: SourceHistory,
+    find_records: impl Fn(PartitionId) -> Option<Records>,
 ) -> anyhow::Result<()> {
     let version = source.version.map_or(source.time.saturating_mul(1000), |version| version.0);
     let (client, mut calls) = (Client::new(client.get_config().clone()), JoinSet::new());
-    for key in find_partition_keys(partition_count).into_values() {
+    for (partition, key) in find_partition_keys(partition_count) {
+        let Some(records) = find_records(partition) else { continue };
         let client = client.clone();
         calls.spawn(async move {
             let (version, time) = (version.to_string(), source.time.to_string());
             let mut arguments = vec!["RKV.ADVANCE", &key, &version, &time];
-            arguments.extend(source.may_be_retried.then_some("LOSTRECORDS"));
+            arguments.extend((records == Records::Lost).then_some("LOSTRECORDS"));
             match client.execute_command(&arguments).await.map_err(anyhow::Error::from) {
                 Err(error) if is_rejected_by_earlier_release(&error) => {
                     Ok(client.execute_command(&arguments[..2]).await?)

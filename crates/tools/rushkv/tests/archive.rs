@@ -237,6 +237,55 @@ fn restore_exceeds_archived_versions_that_are_ahead_of_the_clock() {
 }
 
 #[test]
+fn restore_refuses_the_retry_of_a_request_whose_record_is_lost() {
+    const REQUEST: &str = "RKV.ONCE {user:1}:count request INCR {user:1}:count";
+    let directory = create_memory_directory();
+    let option = format!("archive={}", directory.path().display());
+    let mut source = start_archived_cluster(std::slice::from_ref(&option));
+    source.execute_line(REQUEST);
+    let time = wait_for_archive(&source, &format!("--{option}"));
+    let retry_after_restore = |target: &SecureCluster| {
+        let line = format!("archive restore --{option} --time {time} --hash-key user:1 --apply");
+        target.run_admin_line(&line).unwrap();
+        let reply = target.try_line(REQUEST);
+        assert_eq!(
+            target.execute_line("GET {user:1}:count").as_bytes(),
+            Some(&b"1"[..]),
+            "the retry got {reply}"
+        );
+        reply
+    };
+    assert_eq!(retry_after_restore(&source), "Integer(1)");
+
+    let settings = ClusterSettings {
+        server_count: 3,
+        manager_count: 1,
+        partition_count: 3,
+        extra_arguments: Vec::new(),
+    };
+    assert!(retry_after_restore(&SecureCluster::start(settings)).contains("may have been executed"));
+
+    let servers = source.list_nodes(common::Role::Server);
+    source.kill_nodes(&servers).unwrap();
+    servers.iter().for_each(|name| source.wipe_node(name).unwrap());
+    source.restart_nodes(&servers).unwrap();
+    wait_until(TIMEOUT, || {
+        let preview: Value = serde_json::from_str(&source.run_admin_line("recover --json")?)?;
+        ensure!(
+            preview["partitions"].as_array().is_some_and(|partitions| partitions.len() == 4),
+            "{preview}"
+        );
+        source.run_admin_line(&format!(
+            "recover --accept-data-loss --plan {}",
+            preview["plan"].as_str().context("no plan")?
+        ))
+    })
+    .unwrap();
+    wait_until(TIMEOUT, || source.run_admin_line("verify")).unwrap();
+    assert!(retry_after_restore(&source).contains("may have been executed"));
+}
+
+#[test]
 fn feed_and_archive_of_a_standby_have_each_write_of_a_copied_batch() {
     let directory = create_memory_directory();
     let archive = format!("--archive={}", directory.path().display());

@@ -81,6 +81,13 @@ impl SecureCluster {
         self.execute_command(&line.split(' ').collect::<Vec<_>>())
     }
 
+    /// Like [`Self::execute_line`], but returns the text of the reply or of the error.
+    pub fn try_line(&self, line: &str) -> String {
+        let arguments: Vec<_> = line.split(' ').collect();
+        let result = self.runtime.block_on(self.client.execute_command(&arguments));
+        result.map_or_else(|error| error.to_string(), |response| format!("{:?}", response.reply))
+    }
+
     /// Executes `arguments` exactly once.
     pub fn execute_command(&self, arguments: &[impl AsRef<[u8]>]) -> Reply<'static> {
         self.runtime.block_on(self.client.execute_command(arguments)).unwrap().reply
