@@ -13,14 +13,35 @@ from test_requests import SERVER_OPTIONS
 
 class LateWriteTest(unittest.TestCase):
     def setUp(self) -> None:
-        cluster = self.enterContext(DevCluster(3, 1, SERVER_OPTIONS))
+        cluster = self.enterContext(DevCluster(3, 1, [*SERVER_OPTIONS, "--server-option=memory=1GiB"]))
         cluster.wait_until_healthy()
         self.proxy = self.enterContext(cluster.run_proxy())
-        addresses = self.proxy.address, cluster.fetch_primary("key").address
+        self.primary_address = cluster.fetch_primary("key").address
+        addresses = self.proxy.address, self.primary_address
         self.proxied, self.direct = (
             self.enterContext(contextlib.closing(Connection(each))) for each in addresses
         )
         wait_until(lambda: self.proxied.execute_command("SET", "key", "initial") == b"OK", "the first write")
+
+    def test_write_that_has_waited_for_memory_does_not_start_after_its_client_has_closed(self) -> None:
+        with contextlib.ExitStack() as stack:
+            uploads = [
+                stack.enter_context(contextlib.closing(Connection(self.primary_address))) for _ in range(12)
+            ]
+            for upload in uploads:
+                upload.socket.sendall(b"*3\r\n$3\r\nSET\r\n$6\r\nupload\r\n$8000000\r\n")
+            earlier = Connection(self.primary_address)
+            for step in range(12):
+                if step == 3:
+                    earlier.send_commands([("SET", "key", "o" * 2_000_000)])
+                # An upload that does not advance would be closed.
+                for upload in uploads:
+                    upload.socket.sendall(b"x" * 4096)
+                time.sleep(0.2)
+            earlier.close()
+            wait_until(lambda: self.direct.execute_command("SET", "key", "later") == b"OK", "the later write")
+        time.sleep(2)
+        self.assertEqual(self.direct.execute_command("STRLEN", "key"), len("later"))
 
     @known_issue("the closed client has overwritten a later write")
     def test_write_of_a_closed_client_of_the_proxy_does_not_follow_a_write_at_a_server(self) -> None:

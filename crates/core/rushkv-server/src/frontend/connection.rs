@@ -3,7 +3,7 @@
 use rushkv_resp::RequestParser;
 use rushkv_resp::limits::{MAX_REQUEST_BYTES, MAX_VALUE_BYTES};
 use rushkv_session::{ResendRisk, Session, get_max_request_bytes, may_repeat_slow_pipeline};
-use rushkv_types::Instant;
+use rushkv_types::{Duration, Instant};
 
 use crate::admission::scheduler::ConnectionSchedule;
 use crate::compat::abandoned_pops::PopState;
@@ -82,6 +82,8 @@ pub(crate) struct Connection {
     pub has_backlog: bool,
     pub schedule: ConnectionSchedule,
     pub admission: Admission,
+    /// For how long the request with the current grant has waited for memory.
+    pub admission_wait: Duration,
     pub output: ReplyQueue,
     pub session: Session<WatchState>,
     /// Whether the connection carries frames of the native protocol.

@@ -188,7 +188,7 @@ impl Server {
             let now = self.arrival_clock.adjust_time(self.now);
             let (age, buffered_at) = connection.input_ages.get_age_and_arrival(offset);
             (self.input_age, self.input_arrived_at) =
-                (age.max(now - arrived_at), buffered_at.min(arrived_at));
+                (age.max(now - arrived_at).max(connection.get_admission_wait()), buffered_at.min(arrived_at));
             let caller = Caller::new(id, connection);
             let step = match connection.is_native {
                 true => {

@@ -189,14 +189,14 @@ impl ClientMemory {
             Admission::Granted(granted_bytes) => {
                 let byte_count =
                     MAX_REQUEST_BYTES.min(GRANT_GROWTH_FACTOR * granted_bytes).max(request.byte_count);
-                connection.admission = Admission::Waiting(byte_count);
+                connection.await_grant(byte_count, now);
                 self.admission_queue.push_front(WaitingRequest { byte_count, ..request });
             }
             Admission::Unneeded if self.can_admit_request(request, self.admission_queue.is_empty()) => {
                 connection.grant_input(request.byte_count, now)
             }
             Admission::Unneeded => {
-                connection.admission = Admission::Waiting(request.byte_count);
+                connection.await_grant(request.byte_count, now);
                 self.admission_queue.push_back(request);
             }
         }
@@ -228,7 +228,23 @@ impl Connection {
             && self.parked_count + self.output.get_reservation_count() == 0
     }
 
+    fn await_grant(&mut self, byte_count: usize, now: Instant) {
+        self.progress.restart_timeout(now);
+        self.admission_wait = self.get_admission_wait();
+        self.admission = Admission::Waiting(byte_count);
+    }
+
+    /// Returns for how long the server has left the arriving request unread. The client may have closed its connection meanwhile.
+    #[inline]
+    pub(crate) fn get_admission_wait(&self) -> Duration {
+        if matches!(self.admission, Admission::Granted(_)) { self.admission_wait } else { Duration::ZERO }
+    }
+
     fn grant_input(&mut self, granted_bytes: usize, now: Instant) {
+        self.admission_wait = match self.admission {
+            Admission::Waiting(_) => self.admission_wait + (now - self.progress.advanced_at),
+            _ => Duration::ZERO,
+        };
         self.progress.restart_timeout(now);
         self.admission = Admission::Granted(granted_bytes);
         // Growing by doubling would copy a large value, and fault in its pages, twice.
