@@ -25,7 +25,7 @@ use super::admission::Admission;
 use super::blocking::{BlockingPhase, InputState, STOPPING_ERROR};
 use super::budget::{MemoryAccount, Usage};
 use super::input_monitor::InputMonitor;
-use super::pauses::{detect_recent_pause, detect_recent_stop};
+use super::pauses::{detect_recent_pause, detect_recent_stop, find_recent_stall};
 use super::pipeline_duration::PipelineDuration;
 use super::session::{Dispatch, Session};
 use super::socket::{CHUNK_BYTES, LINGER_TIMEOUT, Socket};
@@ -47,6 +47,12 @@ const MIN_PAUSE_CHECK_INTERVAL: Duration = Duration::from_millis(1);
 const MAX_WITHHELD_INPUT_BYTES: usize = 1 << 20;
 /// The time for which a connection that has ended waits for the acknowledgment of popped items.
 const POP_ACKNOWLEDGMENT_TIMEOUT: Duration = Duration::from_secs(8);
+/// Less input than this cannot have filled the receive window during a stall.
+const MIN_WINDOW_BYTES: usize = 16 << 10;
+/// After a stall, the client's kernel counts as empty once no bytes have arrived for this long.
+const BACKLOG_SILENCE_TIMEOUT: Duration = Duration::from_millis(50);
+/// The longest time for which that backlog is read before its requests start.
+const BACKLOG_TIMEOUT: Duration = Duration::from_millis(300);
 /// The memory that is charged for each argument of an exclusive request, beside its bytes.
 const ARGUMENT_BYTES: usize = size_of::<&[u8]>();
 /// The size up to which a request, or the oldest reply, never waits for memory. Every connection may hold it at once.
@@ -133,6 +139,8 @@ struct Connection<Stream> {
     has_unread_input: bool,
     /// Whether the clock of a server has been read since the end of the input.
     has_compared_clocks: bool,
+    /// The start of the latest stall of the thread whose backlog has been read.
+    drained_stall: Option<std::time::Instant>,
     authentication_timer: AuthenticationTimer,
     resend_risk: ResendRisk,
     pipeline_duration: PipelineDuration,
@@ -172,6 +180,7 @@ pub async fn serve_connection(
         has_input_grant: false,
         has_unread_input: false,
         has_compared_clocks: false,
+        drained_stall: None,
         authentication_timer: AuthenticationTimer::default(),
         resend_risk: ResendRisk::default(),
         pipeline_duration: PipelineDuration::default(),
@@ -228,7 +237,7 @@ impl<Stream: AsyncRead + AsyncWrite + Unpin> Connection<Stream> {
             self.session.collect_replies(&mut self.socket.output);
             let is_waiting = self.is_client_waiting();
             self.release_failed_slots()?;
-            self.refuse_abandoned_writes().await;
+            self.refuse_abandoned_writes().await?;
             self.is_stopping = self.stop_listener.is_stopping();
             let now = read_clock();
             let is_waiting = self.limit_pipeline_duration(now)? || is_waiting;
@@ -374,13 +383,41 @@ impl<Stream: AsyncRead + AsyncWrite + Unpin> Connection<Stream> {
         Ok(())
     }
 
+    /// Reads the backlog of the stall that began at `started_at`, because a full receive window keeps the end of the input in the
+    /// client's kernel. Such an end counts from the start of the stall.
+    async fn read_stalled_input(&mut self, started_at: std::time::Instant) -> io::Result<()> {
+        let tcp_state = self.socket.tcp_state;
+        if self.socket.input.get_bytes().len() + tcp_state.count_unread_bytes()? < MIN_WINDOW_BYTES {
+            return Ok(());
+        }
+        let (deadline, has_input_ended) =
+            (read_clock() + BACKLOG_TIMEOUT, || tcp_state.has_input_ended().unwrap_or(true));
+        self.socket.max_read_bytes = CHUNK_BYTES;
+        while !has_input_ended() && read_clock() < deadline && self.account.permits_observation() {
+            let read = timeout(BACKLOG_SILENCE_TIMEOUT, poll_fn(|context| self.socket.poll_input(context)));
+            let Ok(result @ (Ok(1..) | Err(_))) = read.await else { break };
+            self.pipeline_duration.record_input(result?);
+            self.update_charge();
+        }
+        if has_input_ended() {
+            self.session.write_order.record_input_end(started_at.elapsed(), read_clock());
+        }
+        Ok(())
+    }
+
     /// Refuses the writes of a client that has ended its input during a pause, or a long wait for a read. It may have sent them again since.
-    async fn refuse_abandoned_writes(&mut self) {
-        // A reset also ends the input.
-        if self.socket.input.get_bytes().is_empty()
-            || !self.socket.tcp_state.has_input_ended().unwrap_or(true)
+    async fn refuse_abandoned_writes(&mut self) -> io::Result<()> {
+        if self.socket.input.get_bytes().is_empty() {
+            return Ok(());
+        }
+        if let Some(started_at) = find_recent_stall()
+            && self.drained_stall.replace(started_at) != Some(started_at)
         {
-            return;
+            Box::pin(self.read_stalled_input(started_at)).await?;
+        }
+        // A reset also ends the input.
+        if !self.socket.tcp_state.has_input_ended().unwrap_or(true) {
+            return Ok(());
         }
         let needs_comparison = !std::mem::replace(&mut self.has_compared_clocks, true);
         if needs_comparison {
@@ -395,6 +432,7 @@ impl<Stream: AsyncRead + AsyncWrite + Unpin> Connection<Stream> {
         {
             self.session.refuse_remaining_writes();
         }
+        Ok(())
     }
 
     /// Returns whether the library may repeat a write because of the total duration of its pipeline.

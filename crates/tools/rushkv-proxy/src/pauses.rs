@@ -14,11 +14,15 @@ use super::fetch_reply;
 /// `--late-write-timeout`.
 const LATE_WRITE_TIMEOUT: Duration = Duration::from_millis(700);
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
+/// The shortest time between two runs of a thread that counts as a stall. Each pause is one.
+const MIN_STALL_DURATION: Duration = Duration::from_millis(200);
 
 thread_local! {
     /// When this thread was last known to run. `None` without [`run_heartbeat`].
     static LAST_RUN_AT: Cell<Option<Instant>> = const { Cell::new(None) };
     static LAST_PAUSE_ENDED_AT: Cell<Option<Instant>> = const { Cell::new(None) };
+    /// The start and the end of the latest stall.
+    static LAST_STALL: Cell<Option<(Instant, Instant)>> = const { Cell::new(None) };
 }
 
 /// Distinguishes an idle thread from a paused one.
@@ -35,10 +39,20 @@ pub fn detect_recent_pause() -> bool {
     let Some(last_run_at) = LAST_RUN_AT.get() else { return false };
     let now = Instant::now();
     LAST_RUN_AT.set(Some(now));
+    if now - last_run_at >= MIN_STALL_DURATION {
+        LAST_STALL.set(Some((last_run_at, now)));
+    }
     if now - last_run_at >= LATE_WRITE_TIMEOUT {
         LAST_PAUSE_ENDED_AT.set(Some(now));
     }
     LAST_PAUSE_ENDED_AT.get().is_some_and(|ended_at| now - ended_at < LATE_WRITE_TIMEOUT)
+}
+
+/// Returns the start of the latest stall, if its input may still be in the sockets.
+pub fn find_recent_stall() -> Option<Instant> {
+    detect_recent_pause();
+    let (started_at, ended_at) = LAST_STALL.get()?;
+    (LAST_RUN_AT.get()? - ended_at < LATE_WRITE_TIMEOUT).then_some(started_at)
 }
 
 /// Returns whether the clock of a server shows a recent pause in which the local clocks stood still, or none answers.

@@ -142,6 +142,24 @@ fn write_that_is_abandoned_during_a_short_pause_of_the_proxy_does_not_follow_a_l
 }
 
 #[test]
+fn abandoned_pipeline_that_exceeds_the_receive_window_does_not_start_after_a_pause() {
+    let settings = ClusterSettings { server_count: 3, partition_count: 1, ..ClusterSettings::default() };
+    let cluster = TestCluster::start_without_failover(settings);
+    let proxy = Proxy::start(&cluster, &[]);
+    let mut abandoned = proxy.connect();
+    abandoned.assert_replies(&[("SET key 0", "OK")]);
+    proxy.run_while_frozen(|| {
+        let request = format!("SET key {}\r\n", "o".repeat(1_000));
+        abandoned.stream.write_all(request.repeat(300).as_bytes()).unwrap();
+        abandoned.stream.shutdown(std::net::Shutdown::Write).unwrap();
+        std::thread::sleep(std::time::Duration::from_secs(1));
+    });
+    let reply = abandoned.read_reply().unwrap();
+    assert!(reply.ends_with("it was not applied"), "the first write got {reply}");
+    proxy.connect().assert_replies(&[("GET key", "0")]);
+}
+
+#[test]
 fn abandoned_write_does_not_start_after_a_pause_that_only_the_clock_of_a_server_shows() {
     // The pongs of the server show the time 1 ms.
     let build_replies: [(BuildReply, _); 2] = [
