@@ -11,6 +11,8 @@ use rushkv_resp::{Reply, encode_request, parse_reply, split_arguments};
 use rushkv_types::{Epoch, Slot, Version, append_slot_suffix, compute_slot};
 
 use crate::command::Command;
+use crate::context::MAX_MUTATION_BYTES;
+use crate::mutation::compute_repeated_name_bytes;
 use crate::pop_receipts::ReceiptId;
 
 /// Follows the key of a pop in the name of its dead letters.
@@ -22,9 +24,13 @@ const RELEASE_NAME: &[u8] = b"RKV.RELEASE";
 /// The most that a dead letter adds to an item, in its request or in its write.
 const DEAD_LETTER_BYTES_PER_ITEM: usize = 96;
 
-/// Fails unless the return and the dead letter of a pop of `item_count` items with `reply_bytes` each fit in one request.
-pub(crate) fn check_pop_size(reply_bytes: usize, item_count: usize) -> Result<(), LimitError> {
-    check_limit("pop", reply_bytes + item_count * DEAD_LETTER_BYTES_PER_ITEM, MAX_REQUEST_BYTES - (1 << 20))
+/// Fails unless the return and the dead letter of a pop of `item_count` items with `reply_bytes` from `key` each fit in one request and in
+/// one write.
+pub(crate) fn check_pop_size(key: &[u8], reply_bytes: usize, item_count: usize) -> Result<(), LimitError> {
+    let request_bytes = reply_bytes + item_count * DEAD_LETTER_BYTES_PER_ITEM;
+    check_limit("pop", request_bytes, MAX_REQUEST_BYTES - (1 << 20))?;
+    let name_bytes = compute_repeated_name_bytes(key.len() + MAX_KEY_BYTES - MAX_DEAD_LETTER_PREFIX_BYTES);
+    check_limit("pop", request_bytes + item_count * name_bytes, MAX_MUTATION_BYTES - (1 << 20))
 }
 
 /// From where a blocking pop takes its items.

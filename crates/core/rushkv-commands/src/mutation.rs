@@ -29,6 +29,14 @@ const FLAG_REPEATED_KEY: u8 = 0x80;
 const MAX_SHORT_NAME_BYTES: usize = 256;
 const MAX_OMITTED_NAME_BYTES: usize = 4096;
 
+/// Returns the most bytes that a key name of `name_bytes` adds to each element of a large write.
+pub(crate) fn compute_repeated_name_bytes(name_bytes: usize) -> usize {
+    match name_bytes {
+        ..=MAX_SHORT_NAME_BYTES => 0,
+        _ => name_bytes.div_ceil(MAX_OMITTED_NAME_BYTES / name_bytes + 1),
+    }
+}
+
 /// A change to one key. Applying it needs no read.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Change<'a> {

@@ -208,7 +208,7 @@ fn attempt_multi_pop<'k>(
     let reply_offset = context.reply.buffer.len();
     let Some(key) = pop_items(context)? else { return finish_attempt(context, false) };
     let member_count = context.get_header(key)?.map_or(0, |header| header.member_count as usize);
-    check_pop_size(context.reply.buffer.len() - reply_offset, max_count.min(member_count))?;
+    check_pop_size(key, context.reply.buffer.len() - reply_offset, max_count.min(member_count))?;
     context.record_pop(key)
 }
 

@@ -33,6 +33,17 @@ fn oversized_arguments_are_refused() {
 }
 
 #[test]
+fn blocking_pop_is_refused_if_its_dead_letter_would_exceed_a_write_with_its_long_key() {
+    let (mut partition, key) = (Partition::default(), "k".repeat(60_000));
+    for _ in 0..7 {
+        partition.run_line(&format!("RPUSH {key}{}", format!(" {}", "v".repeat(40_000)).repeat(100)));
+    }
+    let reply = partition.run_line(&format!("BLMPOP 0 1 {key} LEFT COUNT 700"));
+    assert!(reply.starts_with("-ERR pop size of"), "{}", &reply[..40]);
+    assert!(partition.run_line(&format!("BLMPOP 0 1 {key} LEFT COUNT 400")).starts_with("*2"));
+}
+
+#[test]
 fn oversized_output_refuses_the_whole_request() {
     let mut partition = Partition::default();
     partition.run_line("SETRANGE k 8000000 v");
