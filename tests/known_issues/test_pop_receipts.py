@@ -29,6 +29,12 @@ class PopReceiptTest(unittest.TestCase):
         address = self.enterContext(cluster.run_proxy("--reply-timeout=15000")).address
         return cluster, self.enterContext(contextlib.closing(Connection(address)))
 
+    def test_undelivered_item_of_a_conditional_pop_is_kept(self) -> None:
+        cluster, connection = self.start_cluster()
+        self.assertEqual(connection.execute_command("RPUSH", QUEUE, LARGE_ITEM), 1)
+        abort_pop(start_pop(cluster.fetch_primary("queue").address, "RKV.IFVERSION", f"{QUEUE}:paused", "0"))
+        self.assertEqual(count_copies(connection), 1, "the item is lost")
+
     @known_issue("0 != 1 : the item is lost")
     def test_backup_has_the_item_of_an_undelivered_pop(self) -> None:
         (source, connection), (target, target_connection) = self.start_cluster(), self.start_cluster()

@@ -12,13 +12,13 @@ LARGE_ITEM = b"x" * 200_000
 DECISION_SECONDS = 11
 
 
-def start_pop(address: str) -> socket.socket:
+def start_pop(address: str, *prefix: str) -> socket.socket:
     host, port = address.rsplit(":", 1)
     consumer = socket.socket()
     consumer.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 2048)
     consumer.settimeout(60)
     consumer.connect((host, int(port)))
-    consumer.sendall(encode_command(("BLPOP", QUEUE, 0)))
+    consumer.sendall(encode_command((*prefix, "BLPOP", QUEUE, 0)))
     return consumer
 
 

@@ -172,7 +172,7 @@ impl<'a> Command<'a> {
         self.spec.members.get_indexes(arguments.len()).map(move |index| arguments[index])
     }
 
-    /// The only nesting of wrappers is `RKV.ONCE` around `RKV.IFVERSION` or `RKV.RETURN`, which bounds the recursion.
+    /// The only nesting of wrappers is `RKV.ONCE` or `RKV.POP` around `RKV.IFVERSION`, which bounds the recursion.
     fn check_inner_command(&self) -> Result<(), CommandError> {
         let inner_arguments = &self.arguments[INNER_COMMAND_INDEX..];
         let command = match_command(inner_arguments)?;
@@ -183,7 +183,7 @@ impl<'a> Command<'a> {
             }
             KeyPositions::None => false,
             KeyPositions::Wrapper => {
-                matches!((self.spec.name, inner.name), ("rkv.once", "rkv.ifversion"))
+                matches!((self.spec.name, inner.name), ("rkv.once" | "rkv.pop", "rkv.ifversion"))
             }
             // The server would replace each `$`, so a retry would be a different command.
             _ => {

@@ -111,7 +111,8 @@ impl Command<'_> {
     #[inline]
     pub fn get_pop_source(&self) -> Option<PopSource> {
         if self.spec.timeout.is_none() {
-            return self.get_inner_command().filter(|_| self.requests_receipt())?.get_pop_source();
+            let is_transparent = |_: &Self| matches!(self.spec.name, "rkv.pop" | "rkv.ifversion");
+            return self.get_inner_command().filter(is_transparent)?.get_pop_source();
         }
         match self.spec.name {
             "blpop" => Some(PopSource::ListHead),

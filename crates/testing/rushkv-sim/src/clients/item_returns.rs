@@ -108,7 +108,10 @@ fn check_confirmations(
 }
 
 fn is_blocking_pop(words: &[&str]) -> bool {
-    words.first().is_some_and(|name| name.starts_with('B') && name.contains("POP"))
+    match words {
+        ["RKV.IFVERSION", _, _, inner @ ..] => is_blocking_pop(inner),
+        _ => words.first().is_some_and(|name| name.starts_with('B') && name.contains("POP")),
+    }
 }
 
 impl Clients {
