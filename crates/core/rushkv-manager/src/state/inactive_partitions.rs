@@ -40,10 +40,8 @@ impl ClusterState {
         for (partition, is_inactive) in changes.0 {
             _ = if is_inactive { partitions.0.insert(partition) } else { partitions.0.remove(&partition) };
         }
-        match partitions.0.is_empty() {
-            true => self.map.extensions.remove::<InactivePartitions>(),
-            false => self.map.extensions.set(&partitions),
-        }
+        // An empty set stays, because a delta cannot remove an extension of the map.
+        self.map.extensions.set(&partitions);
         self.map.revision += 1;
         effects.involved_stores.push(primary.store);
     }
