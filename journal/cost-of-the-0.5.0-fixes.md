@@ -30,3 +30,21 @@ Three alternating runs of b4d11203 and 127ca113, on a noisier host, with faults 
 
 The goodput does not differ here, so the cost lies between 0 and 9%. The freeze may have become worse; three runs do not settle that. In the first run of 0.4.0, 849,215 operations failed during the kill.
 None failed with the fixes.
+
+## Scripts, pops and deadlines
+
+Testers had measured four costs outside the main job in single runs. These are three alternating runs each, on three servers with one partition in memory. Eight cores had a load average of about 25,
+so the rates vary twofold. The cells are the CPU time of the servers and the proxy per operation, in µs (measured). The two series ran at different times.
+
+| Case | 301d2af5 | Changed | Second series: 0.4.0 | Changed |
+|---|---|---|---|---|
+| 8,000 forwarded `EVALSHA` of 200 kB | 1,141, 1,370, 1,147 | 81, 86, 80 | 51, 61, 72 | 94, 94 |
+| 20,000 pipelined scripts at the proxy, beside a blocked client | 99, 111, 89 | 8, 10, 13 | 11, 13, 14 | 10, 14, 15 |
+
+One run of the first row was redirected instead of forwarded. Its rate rose from 430-530 to 6,300-10,600 per second, and that of the second row from 3,900-6,000 to 34,000-48,000.
+
+**Forwarded scripts.** A batch now ends before an `EVALSHA` of an unknown script, and no successor executes. So the forwarder sends the digest, and replaces it by the source at the same position
+after `NOSCRIPT`. Sending the source once per primary would need no refusal, but a failover or an eviction would then fail a call in the middle of a pipeline. Transactions and wrapped
+scripts still carry the source, and so does every call before feature version 2, and every call of the proxy. The cost is one round trip per `NOSCRIPT` in a pipeline.
+
+**Scripts beside a blocked client.** A batch ends after a script only if its mutations name an awaited key. A job cannot read those keys, so there any mutation counts.

@@ -105,6 +105,12 @@ impl<'a> RequestBody<'a> {
     }
 }
 
+/// The keys of a slot for which blocked requests wait.
+pub trait AwaitedKeys: std::fmt::Debug {
+    /// Returns whether a write of `key` may wake a request.
+    fn contains_key(&self, key: &[u8]) -> bool;
+}
+
 /// What the server adds to a request for some commands.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct RequestOptions<'a> {
@@ -126,8 +132,8 @@ pub struct RequestOptions<'a> {
     pub has_lost_watch: bool,
     /// See [`BatchVersions`].
     pub batch_versions: BatchVersions,
-    /// The index of the step after which a batch ends, because a blocked request must run next.
-    pub last_batch_step: Option<usize>,
+    /// A batch ends after a step that may have changed one of these keys, because a blocked request must run next.
+    pub awaited_keys: Option<&'a dyn AwaitedKeys>,
     /// The subscribers.
     pub audience: Audience<'a>,
 }

@@ -54,9 +54,9 @@ pub use containment::install_panic_hook;
 pub use context::{Environment, MAX_MUTATION_BYTES, MAX_REPLY_BYTES};
 pub use error::{CommandError, PANIC_ERROR, SYNTAX_ERROR};
 pub use execute::{
-    BatchVersions, ClearAdmission, Outcome, Request, RequestBody, RequestOptions, WRITE_SEPARATOR_KEY, Watch,
-    admit_clear, execute_keyless_command, execute_queued_command, execute_request, is_transaction_delimiter,
-    split_steps,
+    AwaitedKeys, BatchVersions, ClearAdmission, Outcome, Request, RequestBody, RequestOptions,
+    WRITE_SEPARATOR_KEY, Watch, admit_clear, execute_keyless_command, execute_queued_command,
+    execute_request, is_transaction_delimiter, split_steps,
 };
 pub use export::{
     EXPORT_COMMAND_NAMES, MEMBER_ELEMENTS, export_header, export_member_deletions, export_members,

@@ -8,7 +8,7 @@ use rushkv_resp::native::{Batch, Envelope};
 use rushkv_types::Version;
 
 use crate::command::Command;
-use crate::execute::{BatchVersions, Request, RequestBody, RequestOptions, Watch};
+use crate::execute::{AwaitedKeys, BatchVersions, Request, RequestBody, RequestOptions, Watch};
 use crate::handlers::blocking::BlockingMode;
 use crate::publications::{Audience, ReceiverCounter};
 use crate::scripting::{ScriptAccess, ScriptEngine};
@@ -24,6 +24,16 @@ impl SharedBuffer {
     pub fn find_range(&self, part: &[u8]) -> Option<Range<usize>> {
         let start = part.as_ptr().addr().checked_sub(self.0.as_ptr().addr())?;
         Some(start..start + part.len()).filter(|range| range.end <= self.0.len())
+    }
+}
+
+/// Replaces [`RequestOptions::awaited_keys`] in a copy, which another thread cannot read.
+#[derive(Debug)]
+struct AllKeys;
+
+impl AwaitedKeys for AllKeys {
+    fn contains_key(&self, _: &[u8]) -> bool {
+        true
     }
 }
 
@@ -47,7 +57,7 @@ pub struct OwnedRequest {
     full_disk_error: Option<String>,
     has_lost_watch: bool,
     batch_versions: BatchVersions,
-    last_batch_step: Option<usize>,
+    has_awaited_keys: bool,
     receiver_counter: Option<Arc<dyn ReceiverCounter>>,
     receives_events: bool,
     /// The scripts that the commands name, and the key prefixes that restrict them.
@@ -95,7 +105,7 @@ impl OwnedRequest {
             writes_receipt: request.options.writes_receipt,
             full_disk_error: request.options.full_disk_error.map(str::to_owned),
             has_lost_watch: request.options.has_lost_watch,
-            last_batch_step: request.options.last_batch_step,
+            has_awaited_keys: request.options.awaited_keys.is_some(),
             // The version of a job's write is fixed before it runs.
             batch_versions: match request.options.batch_versions {
                 BatchVersions::Shared => BatchVersions::Shared,
@@ -143,7 +153,7 @@ impl OwnedRequest {
             full_disk_error: self.full_disk_error.as_deref(),
             has_lost_watch: self.has_lost_watch,
             batch_versions: self.batch_versions,
-            last_batch_step: self.last_batch_step,
+            awaited_keys: self.has_awaited_keys.then_some(&AllKeys),
             audience: Audience {
                 counter: self.receiver_counter.as_ref(),
                 receives_events: self.receives_events,

@@ -29,7 +29,7 @@ use rushkv_types::Slot;
 pub use self::slot_queue::BatchId;
 use self::slot_queue::{BatchPlan, Reservations, SentBatch, SlotQueue};
 pub use self::steps::StepResult;
-use self::steps::{StepIndex, Steps};
+use self::steps::{ScriptExpander, StepIndex, Steps};
 use crate::{CallError, Request};
 
 /// The bounds of a batch's share of the allowance, which it reserves even if it expects smaller replies.
@@ -240,9 +240,19 @@ impl<Token> Pipeline<Token> {
 
     /// Records the result of a call that [`Self::send_batches`] has started.
     pub fn complete_batch(&mut self, id: BatchId, result: Result<Vec<u8>, CallError>) {
+        self.complete_batch_with_scripts(id, result, &|_| None);
+    }
+
+    /// Like [`Self::complete_batch`], but an `EVALSHA` that gets `NOSCRIPT` is sent again as the result of `expand_script`, if any.
+    pub fn complete_batch_with_scripts(
+        &mut self,
+        id: BatchId,
+        result: Result<Vec<u8>, CallError>,
+        expand_script: ScriptExpander<'_>,
+    ) {
         let Entry::Occupied(mut entry) = self.queues.entry(id.slot) else { return };
         let queue = entry.get_mut();
-        queue.complete_batch(&mut self.steps, &mut self.reservations, id.number, result);
+        queue.complete_batch(&mut self.steps, &mut self.reservations, id.number, result, expand_script);
         match queue.unsent_index {
             Some(index) => self.sendable_steps.push(Reverse((index, id.slot))),
             None if queue.sent_batches.is_empty() => _ = entry.remove(),

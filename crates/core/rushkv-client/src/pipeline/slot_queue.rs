@@ -7,7 +7,7 @@ use rushkv_resp::{ReplyFramer, parse_integer};
 use rushkv_types::Slot;
 use smallvec::SmallVec;
 
-use super::steps::{StepBytes, StepIndex, Steps, overwrite_bytes};
+use super::steps::{ScriptExpander, StepBytes, StepIndex, Steps, overwrite_bytes};
 use crate::{CallError, Cause};
 
 /// The number of steps, and of expected reply bytes, of a batch with a write. Its replies are logged.
@@ -133,6 +133,7 @@ impl SlotQueue {
         reservations: &mut Reservations,
         number: u64,
         result: Result<Vec<u8>, CallError>,
+        expand_script: ScriptExpander<'_>,
     ) {
         let mut next_result = match self.sent_batches.iter().position(|batch| batch.number == number) {
             Some(0) => Some(result),
@@ -144,7 +145,7 @@ impl SlotQueue {
             let batch = self.sent_batches.remove(0);
             reservations.reserved_bytes -= batch.reserved_bytes as usize;
             match result {
-                Ok(reply) => self.accept_reply(steps, reservations, &batch, reply),
+                Ok(reply) => self.accept_reply(steps, reservations, &batch, reply, expand_script),
                 Err(error) => self.fail_batch(steps, reservations, &batch, &error),
             }
             next_result = self.sent_batches.first_mut().and_then(|batch| Some(*batch.early_result.take()?));
@@ -157,6 +158,7 @@ impl SlotQueue {
         reservations: &mut Reservations,
         batch: &SentBatch,
         reply: Vec<u8>,
+        expand_script: ScriptExpander<'_>,
     ) {
         let (mut next_index, mut largest_bytes) = (Some(batch.first_index), 0);
         // The batch ran while its predecessor waited, for example for a load. That says nothing about its size.
@@ -169,6 +171,12 @@ impl SlotQueue {
             }
             Some(BatchReply::TooLarge(size)) => {
                 (self.required_reply_bytes, largest_bytes) = (size, size as usize);
+                0
+            }
+            Some(BatchReply::Refused)
+                if reply.starts_with(b"-NOSCRIPT ")
+                    && steps.replace_commands(batch.first_index, expand_script) =>
+            {
                 0
             }
             // The refusal of several steps may concern any of them.

@@ -14,6 +14,9 @@ use crate::CallError;
 pub(super) type StepIndex = u64;
 pub(super) type StepBytes = SmallVec<[u8; 48]>;
 
+/// Returns the `EVAL` that is equivalent to an encoded `EVALSHA`, or `None` for an unknown script or any other command.
+pub(super) type ScriptExpander<'a> = &'a dyn Fn(&[u8]) -> Option<Vec<u8>>;
+
 /// One encoded RESP reply, which the receiver may take, or the reason for having none.
 pub type StepResult<'a> = Result<&'a mut StepBytes, Box<CallError>>;
 
@@ -143,6 +146,15 @@ impl<Token> Steps<Token> {
             .take(step_count)
             .for_each(|step| buffer.extend_from_slice(step.commands));
         buffer
+    }
+
+    /// Replaces the commands of the unanswered step `index` by the result of `convert_commands`. Returns false if that has none.
+    pub fn replace_commands(&mut self, index: StepIndex, convert_commands: ScriptExpander<'_>) -> bool {
+        let former_commands = self.get_unanswered_step(index).commands;
+        let Some(commands) = convert_commands(former_commands) else { return false };
+        self.request_bytes = self.request_bytes - former_commands.len() + commands.len();
+        self.get_entry_mut(index).bytes = StepBytes::from_vec(commands);
+        true
     }
 
     /// Lets `write_reply` replace the commands of the step, and returns the next step of its slot.

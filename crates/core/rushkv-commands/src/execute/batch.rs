@@ -2,6 +2,9 @@
 //!
 //! The reply is the array of that prefix's replies, or the size of the first reply as an integer if not even that
 //! fits. The other commands have no effect, and the client sends them again.
+//!
+//! The prefix ends before an `EVALSHA` of an unknown script. If that is the first step, the reply is `NOSCRIPT`, and no successor
+//! executes. So the client can send the script's source at the same position of its pipeline.
 
 use rushkv_resp::ReplyWriter;
 use rushkv_resp::native::Batch;
@@ -9,6 +12,7 @@ use rushkv_types::{Random, Version};
 
 use super::{Abort, Execution};
 use crate::command::Command;
+use crate::error::CommandError;
 use crate::mutation::{Change, MutationMark};
 use crate::once::is_batch_complete;
 use crate::view::{Key, Keyspace, Miss};
@@ -47,15 +51,9 @@ pub fn split_steps<'a, 'c>(mut commands: &'a [Command<'c>]) -> impl Iterator<Ite
 impl Execution<'_> {
     /// Runs the steps of `commands` until a reply does not fit, a step must wait, or the request would become long.
     pub(super) fn run_batch(&mut self, commands: &[Command<'_>], batch: Batch) -> Result<(), Abort> {
-        if let Some(predecessor) = batch.predecessor {
-            let view = self.overlay.get_base();
-            if !self
-                .client_id
-                .map_or(Ok(false), |client_id| is_batch_complete(view, client_id, predecessor))?
-            {
-                self.reply.write_array_header(0);
-                return Ok(());
-            }
+        if !self.is_predecessor_complete(batch)? {
+            self.reply.write_array_header(0);
+            return Ok(());
         }
         let step_count = split_steps(commands).count();
         self.reply.write_array_header(step_count);
@@ -63,6 +61,11 @@ impl Execution<'_> {
         let (mut executed_count, mut mutation_count, mut is_missing) = (0, 0, false);
         let (mut first_reply_bytes, mut has_write) = (0, false);
         for step in split_steps(commands).take(self.find_step_limit(commands)) {
+            match self.check_step_script(step) {
+                Ok(()) => {}
+                Err(error) if executed_count == 0 => return Err(Abort::Refused(error)),
+                Err(_) => break,
+            }
             self.overlay.absorb_mutations(self.mutations)?;
             self.environment.seed = random.draw_u64();
             let mark = (self.reply.buffer.len(), self.mutations.mark_offset(), self.environment.next_version);
@@ -105,6 +108,7 @@ impl Execution<'_> {
                 // All writes of a request share its version, so a later one would not change a version that has
                 // been reported.
                 if self.mutations.is_version_reported
+                    || self.may_wake_request(step, mark.1)
                     || !self.overlay.get_base().has_spare_work(mutation_count)
                 {
                     break;
@@ -120,16 +124,41 @@ impl Execution<'_> {
         Ok(())
     }
 
+    /// Returns whether `step`, whose mutations start at `offset`, may wake a blocked request. A script need not declare its keys.
+    #[inline]
+    fn may_wake_request(&self, step: &[Command<'_>], offset: MutationMark) -> bool {
+        let Some(keys) = self.options.awaited_keys else { return false };
+        step.iter().filter(|command| command.is_write()).any(|command| match command.get_script_command() {
+            Some(_) => self.mutations.iter_from(offset).any(|mutation| keys.contains_key(mutation.key.name)),
+            None => command.may_unblock() && command.get_keys().into_iter().any(|key| keys.contains_key(key)),
+        })
+    }
+
+    /// Returns whether `batch` has no predecessor, or one that was executed completely.
+    #[inline]
+    fn is_predecessor_complete(&self, batch: Batch) -> Result<bool, Miss> {
+        let Some(predecessor) = batch.predecessor else { return Ok(true) };
+        self.client_id.map_or(Ok(false), |id| is_batch_complete(self.overlay.get_base(), id, predecessor))
+    }
+
+    /// Fails with `NOSCRIPT` if `step` is an `EVALSHA` of a script that is not cached.
+    #[inline]
+    fn check_step_script(&self, step: &[Command<'_>]) -> Result<(), CommandError> {
+        match (self.options.scripts, step) {
+            (Some(access), &[command]) if command.spec.is_script => access.engine.check_script(command),
+            _ => Ok(()),
+        }
+    }
+
     /// Returns the number of steps of `commands` that the options permit.
     #[inline]
     fn find_step_limit(&self, commands: &[Command<'_>]) -> usize {
-        let limit = self.options.last_batch_step.map_or(usize::MAX, |index| index + 1);
         if self.options.batch_versions != BatchVersions::Single {
-            return limit;
+            return usize::MAX;
         }
         let mut writes =
             split_steps(commands).enumerate().filter(|(_, step)| step.iter().any(Command::is_write));
-        writes.nth(1).map_or(limit, |(index, _)| index.min(limit))
+        writes.nth(1).map_or(usize::MAX, |(index, _)| index)
     }
 
     /// Gives the following mutations the next version.

@@ -1,6 +1,6 @@
 //! Batches: which prefix runs, and that the rest has no effect.
 
-use rushkv_commands::{RequestBody, resolve_command};
+use rushkv_commands::{AwaitedKeys, RequestBody, resolve_command};
 use rushkv_resp::native::{Batch, Envelope, Predecessor};
 
 use crate::partition::{Partition, format_reply, split_words};
@@ -59,6 +59,35 @@ fn batch_ends_when_it_reveals_its_own_version() {
         let text = format!("INCR n; {command}; INCR n");
         assert_eq!(run_batch(&mut Partition::default(), 1, limit_replies(1000), &text), expected);
     }
+}
+
+#[test]
+fn batch_ends_only_after_a_script_that_writes_an_awaited_key() {
+    #[derive(Debug)]
+    struct QueueKey;
+    impl AwaitedKeys for QueueKey {
+        fn contains_key(&self, key: &[u8]) -> bool {
+            key == b"{n}queue"
+        }
+    }
+    let mut partition = Partition::default();
+    partition.awaited_keys = Some(&QueueKey);
+    let push = "EVAL return(redis.call('RPUSH',ARGV[1],1)) 1 n";
+    let text = format!("{push} n; {push} n; {push} {{n}}queue; {push} n");
+    assert_eq!(run_batch(&mut partition, 1, limit_replies(1000), &text), "*3 :1 :2 :1");
+}
+
+#[test]
+fn batch_ends_before_an_unknown_script() {
+    let (mut partition, call) = (Partition::default(), format!("EVALSHA {} 1 n", "0".repeat(40)));
+    assert_eq!(
+        run_batch(&mut partition, 1, limit_replies(1000), &format!("INCR n; {call}; INCR n")),
+        "*1 :1"
+    );
+    let reply = run_batch(&mut partition, 2, limit_replies(1000), &format!("{call}; INCR n"));
+    assert_eq!(reply, "-NOSCRIPT No matching script.");
+    let predecessor = Some(Predecessor { session_slot: 2, sequence: 2, step_count: 2 });
+    assert_eq!(run_batch(&mut partition, 3, Batch { predecessor, ..limit_replies(1000) }, "INCR n"), "*0");
 }
 
 #[test]

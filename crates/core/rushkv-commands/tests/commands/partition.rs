@@ -48,6 +48,7 @@ pub struct Partition {
     /// If true, each distinct read of a request misses until the next round.
     pub is_cold: bool,
     pub full_disk_error: Option<&'static str>,
+    pub awaited_keys: Option<&'static dyn rushkv_commands::AwaitedKeys>,
     /// A read of this key panics.
     pub panicking_key: Option<&'static [u8]>,
     /// See [`View::get_cancellation`].
@@ -117,6 +118,7 @@ impl Partition {
         request.options.pop_epoch = self.pop_epoch;
         request.options.audience.receives_events = self.receives_events;
         request.options.full_disk_error = self.full_disk_error;
+        request.options.awaited_keys = self.awaited_keys;
         let environment = Environment {
             latest_wall_time: self.latest_wall_time,
             is_doubt_new: self.is_doubt_new,

@@ -16,7 +16,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use rushkv_commands::{BlockingMode, Command, RequestBody, View, read_last_stream_id, split_steps};
+use rushkv_commands::{AwaitedKeys, BlockingMode, Command, RequestBody, View, read_last_stream_id};
 use rushkv_replication::{Arrival, Route};
 use rushkv_store::{Call, iter_written_keys};
 use rushkv_types::driver::Host;
@@ -51,7 +51,7 @@ enum KeyIndex {
 }
 
 /// The blocked requests of one slot.
-#[derive(Default)]
+#[derive(Debug, Default)]
 struct BlockedSlot {
     /// The requests that wait for each key, by [`KeyIndex`] and its name.
     by_key: [BTreeMap<Vec<u8>, BTreeSet<BlockingOrder>>; 3],
@@ -75,6 +75,13 @@ impl BlockedSlot {
 
     fn has_blocked_request(&self) -> bool {
         self.by_key.iter().any(|by_name| !by_name.is_empty())
+    }
+}
+
+impl AwaitedKeys for BlockedSlot {
+    fn contains_key(&self, key: &[u8]) -> bool {
+        let [items, _, streams] = &self.by_key;
+        items.contains_key(key) || streams.contains_key(key)
     }
 }
 
@@ -151,19 +158,11 @@ impl BlockedRequests {
             && !header.has_passed_long_queue
     }
 
-    /// Returns the index of the first step of a batch in `slot` that may wake a request, which precedes the later steps.
+    /// Returns the keys in `slot` whose requests precede the later steps of `body`, if that is a batch.
     #[inline]
-    pub(crate) fn find_waking_step(&self, slot: Slot, body: RequestBody<'_>) -> Option<usize> {
-        let RequestBody::Batch(commands, _) = body else { return None };
-        let [items, _, streams] = &self.slots.get(&slot)?.by_key;
-        let is_awaited = |key: &[u8]| items.contains_key(key) || streams.contains_key(key);
-        // A script may change any key of its slot.
-        let may_wake = |command: &Command<'_>| {
-            command.is_write()
-                && (command.get_script_command().is_some()
-                    || (command.may_unblock() && command.get_keys().into_iter().any(is_awaited)))
-        };
-        split_steps(commands).position(|step| step.iter().any(may_wake))
+    pub(crate) fn get_awaited_keys(&self, slot: Slot, body: RequestBody<'_>) -> Option<&dyn AwaitedKeys> {
+        let RequestBody::Batch(..) = body else { return None };
+        Some(self.slots.get(&slot)?)
     }
 
     /// Removes a request. If it is ready, its successors become ready instead.

@@ -436,7 +436,7 @@ impl Server {
                     full_disk_error: full_disk_error.as_deref(),
                     has_lost_watch: verdict.has_lost_watch,
                     batch_versions,
-                    last_batch_step: self.waiting.blocked.find_waking_step(header.slot, body),
+                    awaited_keys: self.waiting.blocked.get_awaited_keys(header.slot, body),
                     audience: self.pubsub.get_audience(),
                 },
                 ..request

@@ -9,8 +9,8 @@ use rushkv_client::{
     BatchId, CallError, CallResult, Cause, ClientCore, ClientSettings, Pipeline, ReferralPolicy,
     ReplyAllowance, Transport,
 };
-use rushkv_commands::MAX_REPLY_BYTES;
-use rushkv_resp::Protocol;
+use rushkv_commands::{MAX_REPLY_BYTES, ScriptEngine, resolve_command};
+use rushkv_resp::{Protocol, split_arguments};
 use rushkv_types::driver::{ConnectionId, Host};
 use rushkv_types::standby::Referral;
 use rushkv_types::{ClusterMap, Duration, Instant, PartitionId, Random, Slot, Version, get_slot_range};
@@ -84,11 +84,19 @@ pub(super) struct Sessions {
     pub request_count: u64,
 }
 
-fn complete_call(sessions: &mut BTreeMap<ConnectionId, Session>, token: CallToken, result: CallResult<'_>) {
+fn complete_call(
+    sessions: &mut BTreeMap<ConnectionId, Session>,
+    scripts: &ScriptEngine,
+    token: CallToken,
+    result: CallResult<'_>,
+) {
     let session =
         sessions.get_mut(&token.connection).filter(|session| session.number == token.session_number);
     if let Some(session) = session {
-        session.pipeline.complete_batch(token.batch, result.map(|reply| reply.bytes.to_vec()));
+        let result = result.map(|reply| reply.bytes.to_vec());
+        session.pipeline.complete_batch_with_scripts(token.batch, result, &|frame| {
+            scripts.expand_script(resolve_command(&split_arguments(frame)).ok()?)
+        });
     }
 }
 
@@ -325,7 +333,8 @@ impl Server {
                 return core.handle_closed(self.now, connection, "the tunnel was closed");
             };
             core.handle_writable(self.now, connection);
-            let complete = &mut |token, result: CallResult<'_>| complete_call(sessions, token, result);
+            let complete =
+                &mut |token, result: CallResult<'_>| complete_call(sessions, &self.scripts, token, result);
             return core.handle_data(self.now, connection, bytes, complete);
         }
         if !matches!(message, TunnelMessage::Close) {
@@ -475,7 +484,8 @@ impl Server {
         if self.compute_reply_timeout(id).is_some_and(|timeout| timeout.is_zero()) {
             let Sessions { sessions, clients, .. } = &mut self.forwarding.sessions;
             let client = clients.get_mut(&sessions[&id].user).expect("a session has a client");
-            let complete = &mut |token, result: CallResult<'_>| complete_call(sessions, token, result);
+            let complete =
+                &mut |token, result: CallResult<'_>| complete_call(sessions, &self.scripts, token, result);
             client.core.expire_untimed_calls(|token| token.connection == id, complete);
         }
     }
@@ -545,7 +555,7 @@ impl Server {
             let mut transport =
                 TunnelTransport { host, map, header, user, random, tunnels, refused_connections };
             let client_deadline = core.finish_turn(now, &mut transport, &mut |token, result| {
-                complete_call(sessions, token, result);
+                complete_call(sessions, &self.scripts, token, result);
                 deadline = now;
             });
             deadline = deadline.min(client_deadline);

@@ -6,15 +6,23 @@ use std::collections::BTreeSet;
 use rushkv_commands::{SessionAction, SessionAnnotation};
 use rushkv_resp::limits::MAX_REQUEST_BYTES;
 use rushkv_resp::{Protocol, ReplyFramer, ReplyWriter, encode_request, parse_integer};
+use rushkv_types::FeatureVersion;
 
 use crate::Server;
-use crate::executor::request::{Request, RequestHeader};
+use crate::executor::request::{Operation, Request, RequestHeader};
 
 impl Server {
     /// Returns the frames of `request` with the source of each script, if it names a cached one. Its client may never learn of the
-    /// primary, and so cannot load a script there.
+    /// primary, and so cannot load a script there. A plain `EVALSHA` gets its source only once the primary has refused it.
     pub(super) fn expand_scripts(&self, request: &Request<'_>) -> Option<Vec<u8>> {
         request.commands.iter().find_map(|command| command.get_script_command())?;
+        // An older primary executes the later steps of the pipeline after `NOSCRIPT`.
+        if request.header.operation == Operation::Command
+            && request.commands[0].get_inner_command().is_none()
+            && self.replicator.get_feature_version() >= FeatureVersion::V2
+        {
+            return None;
+        }
         let (mut frames, mut digests) = (Vec::new(), BTreeSet::new());
         for &command in request.commands {
             // The primary caches a source, unless a wrapper keeps it from running.

@@ -574,6 +574,18 @@ fn forwarded_script_runs_at_a_primary_that_lacks_it() {
 }
 
 #[test]
+fn forwarded_script_that_the_primary_lacks_keeps_its_position_and_runs_once() {
+    run_adjusted_script(add_server, |script| {
+        let (_, session) = start_forwarding(script);
+        let digest = script.execute_in_session(session, "SCRIPT LOAD return(redis.call([[INCR]],KEYS[1]))");
+        let (call, unknown_call) =
+            (format!("EVALSHA {digest} 1 {{a}}"), format!("EVALSHA {} 1 {{a}}", "0".repeat(40)));
+        let pipeline = format!("GET {{a}}\n{call}\nINCR {{a}}\n{unknown_call}\n{call}\nGET {{a}}");
+        assert_eq!(execute_pipeline(script, session, &pipeline), ["2", "3", "4", "NOSCRIPT", "5", "5"]);
+    });
+}
+
+#[test]
 fn transaction_is_forwarded_within_its_pipeline() {
     run_adjusted_script(add_server, |script| {
         let (_, session) = start_forwarding(script);
