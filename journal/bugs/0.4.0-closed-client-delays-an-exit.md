@@ -9,5 +9,5 @@ The server therefore waited for the timeout of each of 27 requests that nobody w
 
 **Test.** `closed_client_delays_the_exit_of_a_forwarder.json`.
 
-**Open.** The shrunk plan of that seed still fails: one reply that is not a forwarded request's delays the exit by 10 s. It is probably a pub/sub command that awaits its hub (`COMMAND_TIMEOUT`),
-which was not confirmed. To reproduce it, run `rushkv sim --plan journal/bugs/0.4.0-closed-client-delays-an-exit.json`.
+**A second cause.** The shrunk plan of that seed still failed: a pub/sub command waited for 10 s in the hub, for servers that had stopped. A draining server now closes a connection that awaits only the hub,
+unless its pipeline has a write. A library subscribes again after a close, but not after an error. The test is `pending_subscription_delays_the_exit_of_a_server.json`.

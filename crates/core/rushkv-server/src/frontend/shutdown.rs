@@ -52,10 +52,15 @@ impl Server {
         }
         let connections = self.clients.iter_connections().filter(|(_, connection)| !connection.is_native);
         let (finished, unfinished): (Vec<_>, Vec<_>) = connections.partition(|&(id, connection)| {
+            let reservation_count = connection.output.get_reservation_count();
+            // The hub may wait for servers that have stopped. A library subscribes again after a close, but not after an error.
+            let awaits_only_hub = connection.hub_reservation.is_some()
+                && reservation_count == 1
+                && !connection.resend_risk.has_write();
             let work = UnfinishedWork {
-                has_replies: connection.has_backlog
+                has_replies: ((connection.has_backlog || reservation_count > 0) && !awaits_only_hub)
                     || connection.output.has_unacknowledged_pop
-                    || connection.output.get_reservation_count() + connection.output.get_sendable_bytes() > 0,
+                    || connection.output.get_sendable_bytes() > 0,
                 has_input: !connection.input.is_empty() || host.has_unread_input(id),
                 has_input_ended: connection.has_input_ended,
             };
