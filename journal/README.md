@@ -43,6 +43,7 @@ Each file records one design decision: the problem, the options with their figur
 - [A backlog after a fault, and the client's own traffic](backlog-or-surge.md)
 - [Serving the usual demand before a surge](usual-demand.md)
 - [Where the time goes in a surge](surge-stages.md)
+- [Shedding that spares bounded loads](bounded-loads.md)
 
 ## Managers and placement
 

@@ -29,7 +29,6 @@ class RequestTest(unittest.TestCase):
     def open_connection(self, address: str) -> Connection:
         return self.enterContext(contextlib.closing(Connection(address)))
 
-    @known_issue("reads have failed")
     def test_four_prepared_pipelines_of_reads_are_served(self) -> None:
         address = self.start_cluster().fetch_primary("list").address
         self.open_connection(address).execute_command("RPUSH", "list", *range(300))
@@ -44,7 +43,6 @@ class RequestTest(unittest.TestCase):
                 )
                 self.assertEqual(set[str]().union(*error_codes), set(), "reads have failed")
 
-    @known_issue("scripts have failed")
     def test_pipeline_of_short_scripts_outlasts_the_reply_timeout_of_the_proxy(self) -> None:
         connection = self.connect_proxy(self.start_cluster())
         source = (
@@ -119,7 +117,6 @@ class RequestTest(unittest.TestCase):
             time.sleep(3)
         self.assertEqual(connection.read_reply(), 1, "the write has failed")
 
-    @known_issue("the write waits for the user's messages")
     def test_messages_beyond_the_byte_limit_of_a_user_delay_none_of_its_writes(self) -> None:
         directory = Path(self.enterContext(tempfile.TemporaryDirectory(prefix="rushkv-")))
         run_credentials("create", "--plaintext", directory / "secrets")

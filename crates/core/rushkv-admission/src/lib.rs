@@ -13,6 +13,7 @@ mod overload;
 mod rate_limiter;
 mod recent_count;
 mod service_rate;
+mod surges;
 pub mod tuning;
 mod usual_demand;
 
@@ -24,6 +25,7 @@ pub use overload::{Capacity, OverloadDetector};
 pub use rate_limiter::RateLimiter;
 pub use recent_count::RecentCount;
 pub use service_rate::ServiceRate;
+pub use surges::Surges;
 
 /// The reply to a RESP command that has been shed. No library repeats it, so it causes no duplicate and no change of order.
 pub const OVERLOADED_REPLY: &[u8] = b"-OVERLOADED the command waited too long; it was not applied\r\n";

@@ -6,6 +6,16 @@ use rushkv_types::Duration;
 pub const MAX_QUEUE_DELAY: Duration = Duration::from_millis(20);
 /// Shedding ends after this time without a refusal.
 pub const SHEDDING_TIMEOUT: Duration = Duration::from_millis(500);
+/// The time from the start of shedding to its first probe, if the arrivals exceed this percentage of their initial rate. It doubles
+/// after each probe that finds growth.
+pub(crate) const MIN_PROBE_INTERVAL: Duration = Duration::from_millis(150);
+pub(crate) const ACCELERATION_PERCENT: u64 = 150;
+/// The upper bound of that time, which applies at any rate.
+pub(crate) const MAX_PROBE_INTERVAL: Duration = Duration::from_secs(4);
+/// The time in which a bounded caller replaces the requests that were refused before a probe.
+pub(crate) const REFILL_DURATION: Duration = Duration::from_millis(60);
+/// A probe ends once the backlog exceeds this percentage of its peak in that time.
+pub(crate) const PROBE_GROWTH_PERCENT: usize = 125;
 
 /// A backlog is an overload once it has grown for `duration`, in at least two consecutive periods. A period is longer than `period` if
 /// its queue is not inspected in time, and the last one may have half of that length.

@@ -11,7 +11,7 @@ use rushkv_admission::tuning::{
     EXCESS_CYCLE_DURATION, EXCESS_TIME_SLICE, MAX_CALL_QUEUE_DELAY, MAX_OUTPUT_DELAY, MAX_THREAD_DELAY,
     PACING_PERIOD,
 };
-use rushkv_admission::{ConcurrencyLimit, Contention, InputQueue, RecentCount};
+use rushkv_admission::{ConcurrencyLimit, Contention, InputQueue, RecentCount, Surges};
 use rushkv_client::Client;
 use rushkv_runtime::read_clock;
 use rushkv_types::{Duration, Instant};
@@ -27,7 +27,7 @@ struct ThreadLoad {
     delay: Duration,
     is_measuring: bool,
     activity: Contention,
-    surges: Contention,
+    surges: Surges,
     /// The start of the time slice of the connections with an excess demand. They queue for it.
     slice_start: Rc<Mutex<Instant>>,
     /// The commands that those connections have started, in total and in the last [`EXCESS_CYCLE_DURATION`].
@@ -128,10 +128,17 @@ impl Admission {
         self.slice_delay = read_clock() - queued_at;
     }
 
-    /// Records a read of `read_bytes`, after which the input has `input_bytes`.
-    pub fn record_read(&mut self, read_bytes: usize, input_bytes: usize, now: Instant) {
-        self.input.record_read(read_bytes, now);
+    /// Records a read of `read_bytes`, after which the input has `input_bytes`. `is_full` states that it has filled its buffer.
+    pub fn record_read(&mut self, read_bytes: usize, is_full: bool, input_bytes: usize, now: Instant) {
+        self.input.record_read(read_bytes, is_full, now);
         self.input.record_delayed_input(input_bytes, read_bytes, self.slice_delay, now);
+    }
+
+    /// Records that the connection is not read, although it has a backlog.
+    pub fn record_pause(&self, now: Instant) {
+        if self.input.is_shedding(now) {
+            THREAD_LOAD.with_borrow_mut(|load| load.surges.cancel_probe(now));
+        }
     }
 
     /// Starts a pass over `input_bytes` of the connection of `session`.

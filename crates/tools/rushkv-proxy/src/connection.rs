@@ -15,7 +15,7 @@ use rushkv_resp::{ParsedRequest, RequestParser};
 use rushkv_runtime::read_clock;
 use rushkv_session::{
     AUTHENTICATION_TIMEOUT, PIPELINE_INPUT_BYTES, Pressure, ReplyMode, ResendRisk, UnfinishedWork,
-    get_max_request_bytes, may_repeat_slow_pipeline,
+    get_max_request_bytes,
 };
 use rushkv_types::Instant;
 use tokio::io::{AsyncRead, AsyncWrite};
@@ -281,6 +281,9 @@ impl<Stream: AsyncRead + AsyncWrite + Unpin> Connection<Stream> {
                         && self.account.permits_observation()
                 }
             };
+            if !has_input_room {
+                self.admission.record_pause(now);
+            }
             self.update_charge();
             self.socket.max_read_bytes = if self.has_input_grant { CHUNK_BYTES } else { limits.read_bytes };
             let should_read = has_input_room && !self.session.is_closing && !self.socket.input.is_closed;
@@ -439,7 +442,7 @@ impl<Stream: AsyncRead + AsyncWrite + Unpin> Connection<Stream> {
     fn has_pipeline_timeout(&self) -> bool {
         self.resend_risk.has_write()
             && self.session.requests.reply_mode != ReplyMode::Off
-            && may_repeat_slow_pipeline(&self.session.state.library_name)
+            && self.session.state.may_repeat_slow_pipeline()
     }
 
     /// Returns whether replies no longer restart the reply timeout. Once that has elapsed, the rest of the pipeline fails.
@@ -773,7 +776,8 @@ impl<Stream: AsyncRead + AsyncWrite + Unpin> Connection<Stream> {
         if read_bytes > 0 {
             let is_idle = is_idle && self.socket.output.get_byte_count() == 0;
             let now = read_clock();
-            self.admission.record_read(read_bytes, self.socket.input.get_bytes().len(), now);
+            let is_full = read_bytes >= self.socket.max_read_bytes;
+            self.admission.record_read(read_bytes, is_full, self.socket.input.get_bytes().len(), now);
             self.resend_risk.record_input(read_bytes, is_idle, now);
             if is_idle {
                 self.pipeline_duration = PipelineDuration::default();

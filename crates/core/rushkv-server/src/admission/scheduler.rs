@@ -10,7 +10,7 @@ use rushkv_admission::tuning::{
     LOAD_REPORT_INTERVAL, MAX_QUEUE_DELAY, STANDING_TURN_COUNT, STORAGE_BACKLOG_CALL_COUNT,
     THROTTLE_RESOLUTION,
 };
-use rushkv_admission::{Capacity, Contention, FairQueue, InputQueue, ServiceRate, VirtualTime};
+use rushkv_admission::{Capacity, FairQueue, InputQueue, ServiceRate, Surges, VirtualTime};
 use rushkv_resp::native::{self, Load};
 use rushkv_types::driver::{ConnectionId, Host};
 use rushkv_types::{Duration, FeatureVersion, Instant};
@@ -117,7 +117,7 @@ pub(crate) struct Scheduler {
     throttled_accounts: BTreeSet<usize>,
     /// The connections whose next read is delayed, in the order of the times until which it is.
     delayed_reads: VecDeque<(Instant, ConnectionId)>,
-    surges: Contention,
+    pub surges: Surges,
     service_rate: ServiceRate,
     takeover_ends_at: Instant,
     /// Whether the current round has executed a read of a key.
@@ -134,7 +134,7 @@ impl Scheduler {
             accounts: UserAccounts::new(users),
             throttled_accounts: BTreeSet::new(),
             delayed_reads: VecDeque::new(),
-            surges: Contention::default(),
+            surges: Surges::default(),
             service_rate: ServiceRate::default(),
             takeover_ends_at: Instant::ZERO,
             has_read: false,
@@ -193,7 +193,7 @@ impl Scheduler {
             && schedule.input.get_backlog_duration(now) >= READ_INTERVAL;
         if std::mem::take(&mut schedule.was_read)
             && is_waiting
-            && schedule.full_read_times.is_none()
+            && !schedule.input.has_unread_input()
             && now >= schedule.next_read_at
         {
             schedule.next_read_at = now + READ_INTERVAL;

@@ -108,10 +108,12 @@ impl UserAccount {
         self.get_usage(spec).shed_count += 1;
     }
 
+    /// Records `byte_count` sent bytes. The limit omits the `message_bytes` among them, because delaying the user's requests would
+    /// not reduce those.
     #[inline]
-    pub(crate) fn record_output(&mut self, byte_count: usize, now: Instant) {
+    pub(crate) fn record_output(&mut self, byte_count: usize, message_bytes: usize, now: Instant) {
         self.output_bytes += byte_count as u64;
-        self.charge_limiters(0, byte_count, now);
+        self.charge_limiters(0, byte_count - message_bytes, now);
     }
 
     /// Yields the name and the totals of each command that the user has sent.

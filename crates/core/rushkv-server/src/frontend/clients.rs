@@ -356,10 +356,12 @@ impl Clients {
         };
         let is_read_delayed =
             !connection.is_native && self.scheduler.delays_read(id, &mut connection.schedule, now);
+        let is_backlog_full = connection.has_backlog && input_bytes >= max_backlog_bytes;
+        if is_backlog_full && !connection.is_native && connection.schedule.input.is_shedding(now) {
+            self.scheduler.surges.cancel_probe(now);
+        }
         let should_pause = !connection.is_reset
-            && (is_read_delayed
-                || self.memory.must_pause_input(connection)
-                || (connection.has_backlog && input_bytes >= max_backlog_bytes));
+            && (is_read_delayed || self.memory.must_pause_input(connection) || is_backlog_full);
         connection.is_input_end_hidden = should_pause && is_behind_blocking_command;
         if should_pause && !connection.is_stalled && !connection.is_native {
             self.paused.insert(id);
@@ -420,7 +422,13 @@ impl Clients {
         }
         self.output_bytes += written_bytes as u64;
         connection.progress.record_transfer(written_bytes, now);
-        self.scheduler.accounts.get_account(connection.identity).record_output(written_bytes, now);
+        let message_bytes = connection.unsent_message_bytes.min(written_bytes);
+        connection.unsent_message_bytes -= message_bytes;
+        self.scheduler.accounts.get_account(connection.identity).record_output(
+            written_bytes,
+            message_bytes,
+            now,
+        );
         let unsent_bytes = connection.output.get_sendable_bytes();
         let is_drained = unsent_bytes == 0 && connection.output.get_reservation_count() == 0;
         connection.reply_times.record_flush(!is_drained || connection.has_backlog, now);

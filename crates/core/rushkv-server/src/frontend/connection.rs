@@ -2,7 +2,7 @@
 
 use rushkv_resp::RequestParser;
 use rushkv_resp::limits::{MAX_REQUEST_BYTES, MAX_VALUE_BYTES};
-use rushkv_session::{ResendRisk, Session, get_max_request_bytes, may_repeat_slow_pipeline};
+use rushkv_session::{ResendRisk, Session, get_max_request_bytes};
 use rushkv_types::{Duration, Instant};
 
 use crate::admission::scheduler::ConnectionSchedule;
@@ -138,6 +138,8 @@ pub(crate) struct Connection {
     pub hub_reservation: Option<ReplyIndex>,
     /// Whether the connection is the link of a hub.
     pub is_pubsub_link: bool,
+    /// The size of the pub/sub messages in `output`.
+    pub unsent_message_bytes: usize,
     pub pops: PopState,
     pub clock: ConnectionClock,
     pub resend_risk: ResendRisk,
@@ -174,7 +176,7 @@ impl Connection {
     pub(crate) fn check_unlimited_pipeline(&mut self, limits: ConnectionLimits) -> bool {
         self.is_bulk_load |= self.has_backlog
             && (self.parked_count >= limits.waiting_requests || self.parked_bytes >= MAX_PARKED_BYTES);
-        self.is_bulk_load || !may_repeat_slow_pipeline(&self.session.library_name)
+        self.is_bulk_load || !self.session.may_repeat_slow_pipeline()
     }
 
     /// Adds received bytes to `input`.

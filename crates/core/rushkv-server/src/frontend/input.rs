@@ -64,11 +64,12 @@ impl Server {
         if connection.barrier == Barrier::Closing {
             return;
         }
+        let is_full_read = bytes.len() >= self.settings.full_read_bytes;
         // The window of a native client hides its demand, so it counts as excess only while it sheds.
         if !connection.is_native {
-            connection.schedule.input.record_read(bytes.len(), self.now);
+            connection.schedule.input.record_read(bytes.len(), is_full_read, self.now);
         }
-        connection.schedule.record_read(bytes.len() >= self.settings.full_read_bytes, self.now);
+        connection.schedule.record_read(is_full_read, self.now);
         let (has_input, follows_silence) =
             (!connection.input.is_empty(), self.now - previous_read_at >= self.settings.pipeline_silence);
         connection.pipelines.record_input(host, id, bytes.len(), has_input, follows_silence, self.now);

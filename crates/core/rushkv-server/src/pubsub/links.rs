@@ -160,7 +160,10 @@ impl Server {
                 // The hub closes the link after this error. A close without it would look like a failure, which subscribers outlast.
                 connection.output.push_reply(b"-ERR the pub/sub link has exceeded its backlog\r\n");
                 self.pubsub.close_link(id);
-            } else if update.len() < SHARED_PAYLOAD_BYTES {
+                continue;
+            }
+            connection.unsent_message_bytes += update.len();
+            if update.len() < SHARED_PAYLOAD_BYTES {
                 connection.output.get_unordered_buffer().extend_from_slice(&update);
             } else {
                 connection.output.share_bytes(update.clone(), update.len() / ids.len());

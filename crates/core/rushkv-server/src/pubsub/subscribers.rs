@@ -237,6 +237,7 @@ impl Server {
             if connection.session.take_hub_output(hub, max_bytes, &mut connection.output) {
                 unfinished.push_back(id);
             }
+            connection.unsent_message_bytes += connection.output.get_sendable_bytes() - former_bytes;
             let has_pending_reply = connection.session.has_pending_hub_reply();
             if let Some(index) = connection.hub_reservation.take_if(|_| !has_pending_reply) {
                 connection.output.fill_reservation(index, &[]);

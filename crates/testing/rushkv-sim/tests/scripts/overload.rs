@@ -165,6 +165,22 @@ fn bulk_loads_and_long_pipelines_get_backpressure_and_no_errors() {
 }
 
 #[test]
+fn shedding_of_a_pool_ends_once_its_window_is_full() {
+    let script = &mut Script::start_cluster(1, use_slow_servers);
+    let mut senders = [(); 3].map(|()| Sender::new(script));
+    // A new primary sheds late.
+    script.run_for(1_500);
+    let open_window: CountFunction = |_, sender: &Sender, time_ms| {
+        (time_ms.min(300) * 8).saturating_sub(sender.send_times.len() as u64).min(60)
+    };
+    run_senders(script, &mut senders, 1_500, 5, open_window);
+    let shed_counts = senders.each_ref().map(|sender| sender.shed_count);
+    assert!(shed_counts.iter().all(|&count| count > 0), "the ramp was not shed: {shed_counts:?}");
+    run_senders(script, &mut senders, 2_000, 5, |index, sender, _| open_window(index, sender, 300));
+    assert_eq!(senders.map(|sender| sender.shed_count), shed_counts);
+}
+
+#[test]
 fn usual_demand_above_an_equal_share_is_served_beside_a_surge_on_many_connections() {
     run_adjusted_script(use_slow_servers, |script| {
         let mut senders = [(); 41].map(|()| Sender::new(script));
