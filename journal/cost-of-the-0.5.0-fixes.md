@@ -48,3 +48,21 @@ after `NOSCRIPT`. Sending the source once per primary would need no refusal, but
 scripts still carry the source, and so does every call before feature version 2, and every call of the proxy. The cost is one round trip per `NOSCRIPT` in a pipeline.
 
 **Scripts beside a blocked client.** A batch ends after a script only if its mutations name an awaited key. A job cannot read those keys, so there any mutation counts.
+
+**A pipeline of `INCR` on a key with a TTL, through the proxy.** While a batch waited for the confirmation of the time, its successor ran at once and was refused, so the proxy sent one batch at a time.
+The successor now waits too. With pipelines of 2,000, the rate was 114,000 to 146,000 per second before, against 388,000 to 499,000 for 0.4.0. It is now 570,000 to 584,000, against 557,000 to 639,000.
+
+These costs remain:
+
+| Case, µs of CPU | 0.4.0 | Now |
+|---|---|---|
+| `INCR` of one key with a TTL, 50 direct clients | 52, 48, 56 | 30, 67, 72 |
+| The same, four direct pipelines of 50 | 6.8, 5.0, 5.0 | 8.0, 7.1, 9.0 |
+| The same, 50 clients of the proxy | 44, 56, 51 | 60, 54, 55 |
+| `BLPOP` of a full list, 8 direct clients | 100, 145, 94 | 126, 155, 143 |
+| The same, 50 clients | 58, 52, 53 | 72, 80, 89 |
+| The same, 8 clients of the proxy | 145, 110, 145 | 124, 173, 132 |
+
+A client that awaits each reply pays the round trip of a deadline, [which cannot be removed](ttl-round-trip.md#writes-that-meet-a-deadline). A pop has no additional round trip. Its profile is flat: the servers spend
+2.5 times the user time, on a second entry and six further mutations, and over a quarter of the increase is in checkpoints and background jobs. One confirmation for the receipts of a turn, and
+checkpoints that omit a key which was created and deleted between them, were not built.

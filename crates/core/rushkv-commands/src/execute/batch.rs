@@ -52,6 +52,10 @@ impl Execution<'_> {
     /// Runs the steps of `commands` until a reply does not fit, a step must wait, or the request would become long.
     pub(super) fn run_batch(&mut self, commands: &[Command<'_>], batch: Batch) -> Result<(), Abort> {
         if !self.is_predecessor_complete(batch)? {
+            // The predecessor may be waiting for the confirmation of the time. A refusal would leave one batch per round trip.
+            if self.environment.is_time_unconfirmed {
+                return Err(Abort::DoubtfulTime);
+            }
             self.reply.write_array_header(0);
             return Ok(());
         }

@@ -50,6 +50,19 @@ fn batch_runs_only_after_all_of_its_predecessor() {
 }
 
 #[test]
+fn batch_waits_with_its_predecessor_for_the_confirmation_of_the_time() {
+    let mut partition = Partition::default();
+    partition.run_line("SET n 0 PX 1000");
+    let predecessor = Some(Predecessor { session_slot: 1, sequence: 1, step_count: 1 });
+    for (is_time_unconfirmed, expected_replies) in [(true, ["", ""]), (false, ["*1 :1", "*1 :2"])] {
+        partition.is_time_unconfirmed = is_time_unconfirmed;
+        let first_reply = run_batch(&mut partition, 1, limit_replies(8), "INCR n");
+        let second_reply = run_batch(&mut partition, 2, Batch { predecessor, ..limit_replies(8) }, "INCR n");
+        assert_eq!([first_reply, second_reply], expected_replies);
+    }
+}
+
+#[test]
 fn batch_ends_when_it_reveals_its_own_version() {
     for (command, expected) in [
         ("RKV.VERSION n", "*2 :1 :1"),
