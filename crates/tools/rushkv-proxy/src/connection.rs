@@ -275,11 +275,7 @@ impl<Stream: AsyncRead + AsyncWrite + Unpin> Connection<Stream> {
             let has_input_room = match stop {
                 Stop::NeedsInput => has_input_memory,
                 _ if self.socket.is_write_blocked => input_bytes < limits.blocked_input_bytes,
-                _ => {
-                    (input_bytes < self.admission.input.get_read_ahead_bytes(now)
-                        || self.pipeline_duration.needs_read_ahead(now) && self.has_pipeline_timeout())
-                        && self.account.permits_observation()
-                }
+                _ => self.should_read_ahead(input_bytes, now),
             };
             if !has_input_room {
                 self.admission.record_pause(now);
@@ -297,6 +293,13 @@ impl<Stream: AsyncRead + AsyncWrite + Unpin> Connection<Stream> {
             self.wait_for_progress(should_read, needs_memory, needs_timer, &stop).await?;
             self.socket.output.pause_offset = None;
         }
+    }
+
+    /// Returns whether the connection should observe further input behind its `input_bytes`, which it cannot execute yet.
+    fn should_read_ahead(&self, input_bytes: usize, now: Instant) -> bool {
+        (input_bytes < self.admission.input.get_read_ahead_bytes(now)
+            || self.pipeline_duration.needs_read_ahead(now) && self.has_pipeline_timeout())
+            && self.account.permits_observation()
     }
 
     /// Returns whether the client has all replies before an unanswered request, and none has been discarded since the last call.
