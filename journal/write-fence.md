@@ -71,6 +71,19 @@ The client's own fence stays. It covers dropped futures, for which no deadline h
 - Native reads of a key wait for its uncertain write, like those of stock clients.
 - Each write stores one time in a table of 128 KiB.
 
+## Rejected fixes of the remaining cases
+
+These were judged by reasoning, and not built.
+
+| Case | Option | Why it fails |
+|---|---|---|
+| A backlog of 256 KiB | A late write is refused only if another connection has written its slot since the deadline | On a busy cluster every slot has, so bulk loads fail again. A table by key would add work to each write |
+| The same | A deadline for a large write that is alone in its flow | A value whose transfer takes 1 to 1.5 s would never succeed, and a backlog stays open |
+| The same | The primary extends the deadline with each reply that it sends | A reply that the network delays extends the deadline at the primary, and not at the client |
+| A closed client of a stalled proxy, and a write elsewhere | Refuse after any stall of 200 ms | It drops the writes of clients that send and close, and a shorter stall still passes |
+| The same | The proxy asks the primary for the idle time of each slot, like a forwarding server | It needs a new request, and a busy slot always refuses. This is the option to build next |
+| Two clients of one proxy that have both ended their input | Record the later write if `sock_diag` shows that its client still has the socket | Another thread can start the earlier write first, and a remote client shows nothing |
+
 ## What remains
 
 - Deadlines, the challenge of a flush and the idle time need feature version 2. Until then, a closed connection's forwarded write is dropped, and the rest is as in 0.4.0. Clients of 0.4.0 send no deadline.

@@ -6,4 +6,4 @@
 - **Rejected,** by reasoning: refusing each request that has waited for the reply timeout. Concurrent large writes wait that long on a working server.
 - **Test:** `test_write_that_has_waited_for_memory_does_not_start_after_its_client_has_closed`.
 - **Cost:** a client that half-closes behind such a write gets `TIMEDOUT`.
-- **Open:** a wait below `--late-write-timeout`, and an end behind further requests that the server has not read. The client gets no reply during the wait.
+- **Open:** a wait below `--late-write-timeout`, and an end behind further requests that the server has not read. The client gets no reply during the wait. Expected failure: `test_pipeline_that_has_waited_for_memory_does_not_start_after_its_client_has_closed`.

@@ -23,7 +23,8 @@ class LateWriteTest(unittest.TestCase):
         )
         wait_until(lambda: self.proxied.execute_command("SET", "key", "initial") == b"OK", "the first write")
 
-    def test_write_that_has_waited_for_memory_does_not_start_after_its_client_has_closed(self) -> None:
+    def check_writes_that_wait_for_memory(self, commands: list[tuple[str, str, str]]) -> None:
+        """Sends `commands` while slow uploads hold the client buffers, and closes their connection."""
         with contextlib.ExitStack() as stack:
             uploads = [
                 stack.enter_context(contextlib.closing(Connection(self.primary_address))) for _ in range(12)
@@ -33,7 +34,7 @@ class LateWriteTest(unittest.TestCase):
             earlier = Connection(self.primary_address)
             for step in range(12):
                 if step == 3:
-                    earlier.send_commands([("SET", "key", "o" * 2_000_000)])
+                    earlier.send_commands(commands)
                 # An upload that does not advance would be closed.
                 for upload in uploads:
                     upload.socket.sendall(b"x" * 4096)
@@ -41,7 +42,20 @@ class LateWriteTest(unittest.TestCase):
             earlier.close()
             wait_until(lambda: self.direct.execute_command("SET", "key", "later") == b"OK", "the later write")
         time.sleep(2)
-        self.assertEqual(self.direct.execute_command("STRLEN", "key"), len("later"))
+        self.assertEqual(
+            self.direct.execute_command("STRLEN", "key"),
+            len("later"),
+            "the closed client has overwritten a later write",
+        )
+
+    def test_write_that_has_waited_for_memory_does_not_start_after_its_client_has_closed(self) -> None:
+        self.check_writes_that_wait_for_memory([("SET", "key", "o" * 2_000_000)])
+
+    @known_issue("the closed client has overwritten a later write")
+    def test_pipeline_that_has_waited_for_memory_does_not_start_after_its_client_has_closed(self) -> None:
+        self.check_writes_that_wait_for_memory(
+            [("SET", key, "o" * 1_400_000) for key in ("key", "{key}:next")]
+        )
 
     @known_issue("the closed client has overwritten a later write")
     def test_write_of_a_closed_client_of_the_proxy_does_not_follow_a_write_at_a_server(self) -> None:

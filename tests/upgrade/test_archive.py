@@ -46,6 +46,16 @@ class ArchiveTest(unittest.TestCase):
         self.assertIn("nothing was restored: servers of release 0.4.0", result.stderr)
         self.assertTrue(self.client.exists("later"))
 
+    @known_issue("the retention is reset")
+    def test_archive_keeps_its_retention_while_it_is_disabled_before_the_finalization(self) -> None:
+        self.cluster.run_admin("archive", "enable", "--retention=30d")
+        expected_policy = self.cluster.fetch_status()["retention"]["archive"]
+        self.cluster.run_admin("archive", "disable")
+        self.cluster.run_admin("archive", "enable")
+        self.assertEqual(
+            self.cluster.fetch_status()["retention"]["archive"], expected_policy, "the retention is reset"
+        )
+
     @known_issue("not less than or equal to")
     def test_known_issue_previous_release_ignores_the_pin_of_a_restore(self) -> None:
         with run_process([*self.command, "--max-rate=64KiB"]) as process:
