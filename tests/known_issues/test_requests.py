@@ -43,6 +43,24 @@ class RequestTest(unittest.TestCase):
                 )
                 self.assertEqual(set[str]().union(*error_codes), set(), "reads have failed")
 
+    @known_issue("reads have been shed")
+    def test_pool_with_a_full_window_of_slow_reads_is_not_shed_by_the_proxy(self) -> None:
+        address = self.enterContext(self.start_cluster().run_proxy()).address
+        connections = [self.open_connection(address) for _ in range(8)]
+        connections[0].execute_command("RPUSH", "list", *range(1000))
+        batch: list[Command] = [("LPOS", "list", 999)] * 100
+        for _ in range(75):
+            for connection in connections:
+                connection.send_commands(batch)
+            time.sleep(0.004)
+        start_time, late_replies = time.monotonic(), []
+        while (elapsed := time.monotonic() - start_time) < 5:
+            for connection in connections:
+                replies = [connection.read_reply() for _ in batch]
+                late_replies += replies if elapsed > 2 else []
+                connection.send_commands(batch)
+        self.assertNotIn("OVERLOADED", list_error_codes(late_replies), "reads have been shed")
+
     def test_pipeline_of_short_scripts_outlasts_the_reply_timeout_of_the_proxy(self) -> None:
         connection = self.connect_proxy(self.start_cluster())
         source = (
