@@ -28,7 +28,7 @@ writes a dead letter, and only from a receipt, so it never duplicates a queued i
 |---|---|
 | `DEL`, expiry, a flush or a restore in place | The pop records cancel the receipt, as they cancel a return. A restore in place misses a queue that is empty, which is an open bug |
 | A full disk | All three decisions are admitted. None adds an item |
-| The key of the dead letters has another type or a deadline | The next of `:rkv-undelivered-1`, `-2` and so on is used, so no receipt blocks the index |
+| The key of the dead letters has another type or a deadline, or exists and the pop has over 4,096 items | The next of `:rkv-undelivered-1`, `-2` and so on is used, so no receipt blocks the index |
 | A standby | It copies the receipts with the other hidden keys, and starts their timeouts once it is active. Its versions exceed those of the former cluster, so equal epochs confuse nothing |
 | A backup | It has no hidden keys. An item in a receipt counts as popped, so a restore loses it if it was never delivered. That is an open bug |
 | A confirmation that cannot arrive, after a crash, a switchover or the removal of its user | The dead letter has a delivered item. The manual says so |

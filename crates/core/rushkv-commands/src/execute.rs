@@ -33,7 +33,7 @@ use crate::scripting::{ScriptAccess, ScriptSlot};
 use crate::view::{Key, Miss, ObjectType, View};
 
 /// The least effective [`View::get_max_write_bytes`]. It admits the strings of the largest request.
-const MIN_WRITE_LIMIT_BYTES: usize = 33 << 20;
+pub(crate) const MIN_WRITE_LIMIT_BYTES: usize = 33 << 20;
 /// A command with more arguments announces their cost, because filling a new collection reads nothing.
 const MAX_UNCHARGED_ARGUMENTS: usize = 16;
 const WORK_UNITS_PER_ARGUMENT: u64 = 2;

@@ -11,7 +11,7 @@ use rushkv_resp::{Reply, encode_request, parse_reply, split_arguments};
 use rushkv_types::{Epoch, Slot, Version, append_slot_suffix, compute_slot};
 
 use crate::command::Command;
-use crate::context::MAX_MUTATION_BYTES;
+use crate::execute::MIN_WRITE_LIMIT_BYTES;
 use crate::mutation::compute_repeated_name_bytes;
 use crate::pop_receipts::ReceiptId;
 
@@ -23,14 +23,14 @@ const RELEASE_NAME: &[u8] = b"RKV.RELEASE";
 
 /// The most that a dead letter adds to an item, in its request or in its write.
 const DEAD_LETTER_BYTES_PER_ITEM: usize = 96;
+/// The limit of the request and of the write of a dead letter. Any server may become the primary, whatever its memory.
+const MAX_POP_BYTES: usize = MAX_REQUEST_BYTES - (1 << 20);
+const _: () = assert!(MAX_POP_BYTES < MIN_WRITE_LIMIT_BYTES);
 
-/// Fails unless the return and the dead letter of a pop of `item_count` items with `reply_bytes` from `key` each fit in one request and in
-/// one write.
+/// Fails unless the dead letter of a pop of `item_count` items with `reply_bytes` from `key` fits in one request and in one write.
 pub(crate) fn check_pop_size(key: &[u8], reply_bytes: usize, item_count: usize) -> Result<(), LimitError> {
-    let request_bytes = reply_bytes + item_count * DEAD_LETTER_BYTES_PER_ITEM;
-    check_limit("pop", request_bytes, MAX_REQUEST_BYTES - (1 << 20))?;
     let name_bytes = compute_repeated_name_bytes(key.len() + MAX_KEY_BYTES - MAX_DEAD_LETTER_PREFIX_BYTES);
-    check_limit("pop", request_bytes + item_count * name_bytes, MAX_MUTATION_BYTES - (1 << 20))
+    check_limit("pop", reply_bytes + item_count * (DEAD_LETTER_BYTES_PER_ITEM + name_bytes), MAX_POP_BYTES)
 }
 
 /// From where a blocking pop takes its items.
@@ -76,7 +76,7 @@ impl ItemReturn {
         self.build_numbered_dead_letter_key(0)
     }
 
-    /// Returns the name that replaces the first `name_index` ones, whose keys are no hashes or have a deadline.
+    /// Returns the name that replaces the first `name_index` ones, whose keys do not accept the dead letter.
     pub(crate) fn build_numbered_dead_letter_key(&self, name_index: u32) -> Vec<u8> {
         let key = split_arguments(&self.command)[1];
         let mut name = [&key[..key.len().min(MAX_DEAD_LETTER_PREFIX_BYTES)], DEAD_LETTER_SUFFIX].concat();

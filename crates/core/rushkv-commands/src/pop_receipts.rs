@@ -35,6 +35,9 @@ use crate::view::{ElementScan, Header, Key, Keyspace, Miss, ObjectType, View};
 pub const RECEIPT_INDEX_KEY: Key<'static> = Key { keyspace: Keyspace::Hidden, name: b"pi" };
 /// The second argument of `RKV.POP`.
 const RECEIPT_KEYWORD: &[u8] = b"WITHRECEIPT";
+/// The most items of a dead letter that are added to an existing hash. Each needs a lookup there, and many more could exceed the
+/// timeout or the load limit of the write at every attempt.
+const MAX_MERGED_ITEM_COUNT: usize = 4096;
 
 /// Identifies the receipt of a committed pop.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -153,9 +156,7 @@ impl<'a> Context<'a> {
             return fail_with("ERR a request may have only one pop with a receipt");
         }
         let epoch = self.options.pop_epoch;
-        let receipt_offset = self.mutations.as_bytes().len();
         self.put_receipt(&Receipt { version, epoch, key, command: &release.command, expires_at: None });
-        self.mutations.receipt_range = receipt_offset..self.mutations.as_bytes().len();
         Ok(())
     }
 
@@ -182,11 +183,14 @@ impl<'a> Context<'a> {
         Ok(())
     }
 
+    /// Writes `receipt`, which does not count toward the limits of the write.
     fn put_receipt(&mut self, receipt: &Receipt<'_>) {
         let mut value = receipt.epoch.unwrap_or(Epoch::NONE).0.to_le_bytes().to_vec();
         write_bytes(&mut value, receipt.key);
         value.extend_from_slice(receipt.command);
+        let receipt_offset = self.mutations.as_bytes().len();
         self.put_string(Key::from_hidden(&build_receipt_name(receipt.version)), &value, receipt.expires_at);
+        self.mutations.receipt_range = receipt_offset..self.mutations.as_bytes().len();
     }
 
     fn read_receipt(&self, version: Version) -> Result<Option<Receipt<'a>>> {
@@ -226,11 +230,14 @@ impl<'a> Context<'a> {
         let release = ItemReturn { slot: compute_slot(receipt.key), command: receipt.command.to_vec() };
         let (dead_letter, mut name, mut name_index) =
             (release.encode_dead_letter(receipt.epoch), release.build_dead_letter_key(), 0);
-        while !self.accepts_dead_letters(&name)? {
+        let (mut arguments, mut deletion) = (split_arguments(&dead_letter), Vec::new());
+        let needs_new_hash = arguments[2..].len() / 2 > MAX_MERGED_ITEM_COUNT;
+        while !self.accepts_dead_letters(&name)?
+            || needs_new_hash && self.view.get_header(Key::from_user(&name))?.is_some()
+        {
             name_index += 1;
             name = release.build_numbered_dead_letter_key(name_index);
         }
-        let (mut arguments, mut deletion) = (split_arguments(&dead_letter), Vec::new());
         arguments[1] = &name;
         self.run_without_reply(&arguments)?;
         let fields = arguments[2..].iter().copied().step_by(2);

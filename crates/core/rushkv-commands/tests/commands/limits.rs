@@ -38,9 +38,15 @@ fn blocking_pop_is_refused_if_its_dead_letter_would_exceed_a_write_with_its_long
     for _ in 0..7 {
         partition.run_line(&format!("RPUSH {key}{}", format!(" {}", "v".repeat(40_000)).repeat(100)));
     }
-    let reply = partition.run_line(&format!("BLMPOP 0 1 {key} LEFT COUNT 700"));
-    assert!(reply.starts_with("-ERR pop size of"), "{}", &reply[..40]);
-    assert!(partition.run_line(&format!("BLMPOP 0 1 {key} LEFT COUNT 400")).starts_with("*2"));
+    // The next primary may have less memory than this one, and then refuses a dead letter of 400 items.
+    for item_count in [700, 400] {
+        let reply = partition.run_line(&format!("BLMPOP 0 1 {key} LEFT COUNT {item_count}"));
+        assert!(reply.starts_with("-ERR pop size of"), "{}", &reply[..40]);
+    }
+    let pop = format!("RKV.POP {key} WITHRECEIPT BLMPOP 0 1 {key} LEFT COUNT 324");
+    assert!(partition.run_line(&pop).starts_with("*2"));
+    partition.max_write_bytes = Some(0);
+    assert_eq!(partition.run_line(&format!("RKV.ABANDON {key} {}", partition.version)), "+DEADLETTER");
 }
 
 #[test]

@@ -49,6 +49,8 @@ pub struct Partition {
     pub is_cold: bool,
     pub full_disk_error: Option<&'static str>,
     pub awaited_keys: Option<&'static dyn rushkv_commands::AwaitedKeys>,
+    /// See [`View::get_max_write_bytes`].
+    pub max_write_bytes: Option<usize>,
     /// A read of this key panics.
     pub panicking_key: Option<&'static [u8]>,
     /// See [`View::get_cancellation`].
@@ -251,6 +253,10 @@ impl View for Partition {
 
     fn get_remaining_work(&self) -> u64 {
         self.remaining_work.get().unwrap_or(u64::MAX)
+    }
+
+    fn get_max_write_bytes(&self) -> usize {
+        self.max_write_bytes.unwrap_or(usize::MAX)
     }
 
     fn get_cancellation(&self) -> Option<Arc<AtomicBool>> {

@@ -2,7 +2,7 @@
 
 use rushkv_commands::{Environment, MutationBuffer, admit_clear, list_open_receipts};
 use rushkv_resp::limits::MAX_VALUE_BYTES;
-use rushkv_types::Epoch;
+use rushkv_types::{Epoch, Version};
 
 use crate::partition::Partition;
 
@@ -155,4 +155,34 @@ fn receipt_does_not_count_toward_the_limit_of_a_write() {
     let reply = partition.run_line("RKV.POP {q} WITHRECEIPT BZMPOP 0 1 {q} MIN COUNT 300");
     assert!(reply.starts_with("*2"), "{reply:.100}");
     assert_eq!(count_open_receipts(&mut partition), 1);
+}
+
+#[test]
+fn dead_letter_with_the_longest_field_names_fits_in_the_lowest_write_limit() {
+    let mut partition = Partition::default();
+    (partition.version, partition.pop_epoch) = (Version(1 << 62), Some(Epoch(1 << 62)));
+    partition.max_write_bytes = Some(0);
+    for members in (0..225_000).collect::<Vec<_>>().chunks(25_000) {
+        let pairs: String =
+            members.iter().map(|member| format!(" -1.2345678901234567e-100 {member}")).collect();
+        partition.run_line(&format!("ZADD q{pairs}"));
+    }
+    assert!(partition.run_line("RKV.POP q WITHRECEIPT BZMPOP 0 1 q MIN COUNT 225000").starts_with("*2"));
+    assert_eq!(partition.run_line(&format!("RKV.ABANDON q {}", partition.version)), "+DEADLETTER");
+}
+
+#[test]
+fn large_dead_letter_gets_its_own_hash_without_reading_fields() {
+    let mut partition = Partition::default();
+    partition.run_line("HSET {q}:rkv-undelivered earlier item");
+    partition.run_line(&format!("RPUSH {{q}}{}", " a".repeat(5000)));
+    assert!(partition.run_line("RKV.POP {q} WITHRECEIPT BLMPOP 0 1 {q} LEFT COUNT 5000").starts_with("*2"));
+    assert_eq!(partition.run_line("RKV.ABANDON {q} 3"), "+DEADLETTER");
+    assert!(partition.read_count.get() < 10, "read_count is {}", partition.read_count.get());
+    partition.check_script(&[
+        ("HLEN {q}:rkv-undelivered-1", ":5000"),
+        ("RKV.CONFIRM {q} 3", ":1"),
+        ("EXISTS {q}:rkv-undelivered-1", ":0"),
+        ("HLEN {q}:rkv-undelivered", ":1"),
+    ]);
 }

@@ -55,6 +55,8 @@ struct ReceiptAges {
     overdue_version: Version,
     /// The commit version at which the last scan found no open receipt.
     empty_version: Option<Version>,
+    /// Whether a refused abandonment has been logged. Each scan repeats it.
+    has_logged_refusal: bool,
 }
 
 /// The state of both parts.
@@ -285,7 +287,8 @@ impl Server {
         if receipts.writes[&id].overdue_partition.is_none() && is_transient_error(reply) {
             return receipts.retries.push_back((self.now + RETRY_DELAY, id));
         }
-        let ReceiptWrite { receipt, .. } = receipts.writes.remove(&id).expect("the write is unanswered");
+        let ReceiptWrite { receipt, overdue_partition } =
+            receipts.writes.remove(&id).expect("the write is unanswered");
         if reply == ItemReturn::DEAD_LETTER_REPLY {
             let key = receipt.key.escape_ascii().to_string();
             tracing::warn!(
@@ -293,6 +296,13 @@ impl Server {
                 "nobody has confirmed the delivery of popped items; they are in the key's hash of dead letters"
             );
             host.count_event("server_dead_letter_stored");
+        } else if let Some(error) = reply.strip_prefix(b"-").filter(|_| !is_transient_error(reply))
+            && let Some(ages) = overdue_partition.and_then(|partition| receipts.ages.get_mut(&partition))
+            && !std::mem::replace(&mut ages.has_logged_refusal, true)
+        {
+            let key = receipt.key.escape_ascii().to_string();
+            let error = String::from_utf8_lossy(error.trim_ascii_end());
+            tracing::error!(key, %error, "cannot store popped items as a dead letter; their receipt stays open");
         }
     }
 }
