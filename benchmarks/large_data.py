@@ -1,17 +1,20 @@
 #!/usr/bin/env python3
 """Runs steps on a cluster whose data outlasts it, and prints where the CPU time and the waiting time of each step went.
 
-A step is `preload`, `restart`, `sleep:SECONDS` or `RATE:SECONDS`. For each kind of thread, the second line has the time on a
-core, the part of that in the kernel, and the time in a run queue: microseconds per operation, or else seconds.
+A step is `preload`, `restart`, `sleep:SECONDS` or `RATE:SECONDS`. The last may end with `:freeze`, which stops one server for
+1.5 s, or with `:replace`, which kills it and starts it without its data. For each kind of thread, the second line has the time on
+a core, the part of that in the kernel, and the time in a run queue: microseconds per operation, or else seconds.
 
     benchmarks/large_data.py --directory /var/tmp/peak-10x preload 300000:10 500000:10 restart 800000:10
 """
 
 import argparse
 import os
+import shutil
 import time
 from collections import defaultdict
 from collections.abc import Sequence
+from concurrent.futures import ThreadPoolExecutor
 from itertools import groupby
 from pathlib import Path
 
@@ -24,9 +27,22 @@ from clusters import (
     start_rushkv,
 )
 from dev_cluster import DevCluster, Node, fetch_metrics
+from fault_harness import is_replicated
 
 # Threads that use less of a core are not printed.
 MIN_CORE_SHARE = 0.03
+FAULT_DELAY_SECONDS = 3
+
+
+def inject_fault(server: Node, fault: str) -> None:
+    time.sleep(FAULT_DELAY_SECONDS)
+    if fault == "freeze":
+        with server.keep_frozen():
+            time.sleep(1.5)
+    else:
+        assert fault == "replace", f"unknown fault {fault}; expected freeze or replace"
+        with server.keep_stopped():
+            shutil.rmtree(server.directory)
 
 
 def read_thread_times(servers: Sequence[Node]) -> defaultdict[tuple[str, int], float]:
@@ -51,9 +67,15 @@ def count_read_bytes(servers: Sequence[Node]) -> int:
     return sum(int(fields[fields.index("read_bytes:") + 1]) for fields in counters)
 
 
+def compute_slow_write_share(old_metrics: dict[str, float], metrics: dict[str, float]) -> float:
+    names = ['log_write_seconds_bucket{le="0.002"}', "log_write_seconds_count"]
+    fast_count, total_count = (metrics[name] - old_metrics[name] for name in names)
+    return 1 - fast_count / total_count if total_count > 0 else 0
+
+
 def run_step(arguments: argparse.Namespace, cluster: DevCluster, step: str) -> tuple[str, float]:
     """Returns the summary of `step`, and its number of operations."""
-    name, _, duration = step.partition(":")
+    name, duration, fault, *_ = [*step.split(":"), "", ""]
     if name == "sleep":
         time.sleep(float(duration))
         return step, 0
@@ -61,8 +83,13 @@ def run_step(arguments: argparse.Namespace, cluster: DevCluster, step: str) -> t
         run_bench(arguments, cluster, ["--workload", arguments.workload, "--preload", "--duration", 0])
         return step, 0
     options = ["--workload", arguments.workload, "--preloaded", "--rate", name, "--duration", duration]
-    result = run_bench(arguments, cluster, [*options, "--seed", time.time_ns() % 1_000_000])
-    summary = f"{step} {format_percentiles(result)}"
+    with ThreadPoolExecutor() as executor:
+        run = executor.submit(run_bench, arguments, cluster, [*options, "--seed", time.time_ns() % 1_000_000])
+        if fault:
+            inject_fault(cluster.servers[-1], fault)
+        result = run.result()
+    longest_ms = max(result[kind]["max_ms"] for kind in ("reads", "writes"))
+    summary = f"{step} {format_percentiles(result)} max {longest_ms:.0f}"
     if shed_count := result.get("client_counts", {}).get("shed_calls"):
         summary += f" ({shed_count} shed)"
     return summary, result["achieved_ops_per_s"] * int(duration)
@@ -81,11 +108,13 @@ def measure_step(arguments: argparse.Namespace, cluster: DevCluster, step: str) 
         parts.append(f"miss {miss_count / operation_count:.0%}")
     else:
         parts.append(f"{duration:.0f} s")
-    counters = cluster.fetch_status()["counters"]
-    changes = {name: counters[name] - old_counters[name] for name in ("evictions", "failovers")}
+    status = cluster.fetch_status()
+    parts += ["repairing"] * (not is_replicated(status))
+    changes = {name: status["counters"][name] - old_counters[name] for name in ("evictions", "failovers")}
     held_name = 'events_total{event="replication_write_backpressure"}'
     changes["held"] = int(metrics[held_name] - old_metrics[held_name])
     parts += [f"{count} {name}" for name, count in changes.items() if count]
+    parts.append(f"log writes over 2 ms {compute_slow_write_share(old_metrics, metrics):.1%}")
     runs, debt, size = (
         metrics[name] / len(servers)
         for name in ("engine_sorted_runs", "compaction_debt_bytes", "engine_bytes")

@@ -28,8 +28,9 @@ pub(super) const THREAD_COUNT: usize = 4;
 /// Unless compaction is urgent or keeps up with a bulk load, only this many may exceed the size of a checkpoint. They can
 /// take minutes, during which new runs keep arriving in all shards.
 const MAX_LARGE_COMPACTIONS: usize = 2;
-/// Outside `SCHED_IDLE`, compaction has the priority of checkpoints.
-const NICE_INCREMENT: i32 = 5;
+/// Outside `SCHED_IDLE`, all threads together have about the weight of a checkpoint. With more, the scheduler balances them by
+/// putting two event loops on one core. See `journal/bugs/0.4.0-U2-false-failovers-under-load.md`.
+const NICE_INCREMENT: i32 = 10;
 /// This fraction of the tables may be garbage. A byte of it then costs about four bytes of compaction.
 const GARBAGE_DIVISOR: u64 = 8;
 /// The same for an idle server, and the fraction of the free space on a full disk.

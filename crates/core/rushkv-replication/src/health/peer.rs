@@ -319,6 +319,11 @@ impl PeerMonitor {
         self.received_at
     }
 
+    /// Returns for how long after the start of the failure timeout the peer has still sent frames.
+    pub fn get_activity_since_probe(&self) -> Duration {
+        self.received_at - self.first_probe_at
+    }
+
     /// Returns the local time of the probe that started the latest failure timeout.
     pub fn get_first_probe_time(&self) -> Instant {
         self.first_probe_at

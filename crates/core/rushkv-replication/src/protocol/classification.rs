@@ -249,6 +249,9 @@ impl Context {
             let probe_timeout = timeout.min(self.compute_confirmation_timeout(monitor).unwrap_or(timeout));
             // A peer that has not been measured may have to receive its map, and to connect.
             let allowance = match monitor.window.get_latest() {
+                // An answer takes two of a saturated peer's turns, and each turn ends with a frame. So its silence counts, unless
+                // the probe is twice as old, as on a link that works in one direction.
+                Some(_) if monitor.report.is_saturated => monitor.get_activity_since_probe().min(timeout),
                 Some(_) => Duration::ZERO,
                 None if self.is_awaiting_placement(index) => Duration::MAX / 2,
                 None => timeouts.get_first_contact_timeout(),

@@ -29,8 +29,13 @@ impl Primary {
                 let monitor = &context.peers[index].monitor;
                 let disk_peak = Duration::from_millis(monitor.report.disk_peak_ms.into());
                 let disk_timeout = context.compute_timeout(disk_peak, monitor.report.is_saturated);
-                let mut timeout =
-                    monitor.timeout.max(disk_timeout).max(context.health.common_disk_timeout) * 5 / 4;
+                let disk_timeout = disk_timeout.max(context.health.common_disk_timeout);
+                // A saturated server's turns and log writes are slow at the same time, and an entry waits for both.
+                let mut timeout = match monitor.report.is_saturated {
+                    true => monitor.timeout + disk_timeout,
+                    false => monitor.timeout.max(disk_timeout),
+                } * 5
+                    / 4;
                 // A follower that has not answered this primary yet may be waiting for its map.
                 if lowest_version == Version::NONE {
                     timeout += context.settings.timeouts.get_first_contact_timeout();
