@@ -17,9 +17,10 @@ use libmimalloc_sys as mimalloc;
 use super::heap_reserve::{HeapReserve, RESERVE_BYTES, RESERVE_INTERVAL};
 
 /// The smallest budget with transparent huge pages. They make cache misses cheaper, but the unused parts of the
-/// allocator's pages are then resident too, which costs about 70 MiB. In a virtual machine, the first touch of one
-/// can also stop the event loop for 9 ms (`journal/eviction.md`).
-const MIN_HUGE_PAGE_BUDGET_BYTES: usize = 2 << 30;
+/// allocator's pages are then resident too, which costs about 70 MiB.
+const MIN_HUGE_PAGE_BUDGET_BYTES: usize = 1 << 30;
+/// With a smaller budget, the reserve starts only once the heap has grown, so that an idle server stays small.
+const MIN_IDLE_RESERVE_BUDGET_BYTES: usize = 2 << 30;
 /// The memory that a burst may need before a lower cache limit takes effect, in addition to a 16th of the budget. Copies
 /// and long requests allocate tens of megabytes at once. A small budget spares only a fifth of itself.
 const BURST_BYTES: usize = 64 << 20;
@@ -39,6 +40,8 @@ pub(super) fn configure_allocators(memory_bytes: usize) {
     // SAFETY: these calls take only integers, and no other thread exists.
     unsafe {
         mimalloc::mi_option_set(mimalloc::mi_option_purge_delay, PURGE_DELAY.as_millis() as libc::c_long);
+        // Only `HeapReserve` asks for huge pages.
+        mimalloc::mi_option_set(mimalloc::mi_option_allow_thp, 0);
         if uses_huge_pages {
             // By default, large blocks are returned at once, and so would be the probes of `HeapReserve`.
             mimalloc::mi_option_set(
@@ -47,7 +50,6 @@ pub(super) fn configure_allocators(memory_bytes: usize) {
             );
         } else {
             libc::prctl(libc::PR_SET_THP_DISABLE, 1_u64, 0_u64, 0_u64, 0_u64);
-            mimalloc::mi_option_set(mimalloc::mi_option_allow_thp, 0);
         }
     }
 }
@@ -114,8 +116,8 @@ pub(super) fn start_memory_monitor(
     let mut controller = CacheController::new(memory_bytes, cache_bytes);
     let shared_limit = Arc::new(AtomicUsize::new(cache_bytes));
     let cache_limit = shared_limit.clone();
+    let mut reserve = (memory_bytes >= MIN_HUGE_PAGE_BUDGET_BYTES).then(HeapReserve::new);
     let run_monitor = move || {
-        let mut reserve = (memory_bytes >= MIN_HUGE_PAGE_BUDGET_BYTES).then(HeapReserve::default);
         loop {
             let mut resident_bytes = read_resident_bytes(&statm).unwrap_or(0);
             // Near the budget, the heap has stopped growing.
@@ -125,9 +127,10 @@ pub(super) fn start_memory_monitor(
                 resident_bytes = read_resident_bytes(&statm).unwrap_or(0);
             }
             let mut interval = controller.record_sample(resident_bytes);
-            // An idle server stays small.
-            if let Some(reserve) = reserve.as_mut().filter(|_| resident_bytes > 2 * RESERVE_BYTES) {
-                reserve.extend_reserve();
+            if let Some(reserve) = &mut reserve {
+                if memory_bytes >= MIN_IDLE_RESERVE_BUDGET_BYTES || resident_bytes > 2 * RESERVE_BYTES {
+                    reserve.extend_reserve();
+                }
                 interval = interval.min(RESERVE_INTERVAL);
             }
             shared_limit.store(controller.compute_cache_limit(resident_bytes), Ordering::Relaxed);
