@@ -12,7 +12,7 @@ use crate::harness::{Script, run_adjusted_script};
 type CountFunction = fn(usize, &Sender, u64) -> u64;
 
 /// Makes a server execute a few thousand requests per second.
-fn use_slow_servers(plan: &mut Plan) {
+pub fn use_slow_servers(plan: &mut Plan) {
     plan.hardware.execution_cost_ns = 30_000;
     // After a role swap, the requests of a sender would be forwarded.
     plan.tuning.stability_period_ms = 600_000;

@@ -8,7 +8,8 @@ use rushkv_sim::plan::FaultKind;
 use rushkv_types::Member;
 use rushkv_types::frame::{FrameKind, split_frame, take_value};
 
-use crate::harness::{MANAGERS, Script, run_script};
+use crate::harness::{MANAGERS, Script, run_adjusted_script, run_script};
+use crate::overload::use_slow_servers;
 
 /// Holds all frames for `duration_ms`, and then runs for 300 ms.
 fn stall_network(script: &mut Script, duration_ms: u64) {
@@ -137,4 +138,57 @@ fn known_issue_server_that_stalled_repeatedly_is_readmitted_late() {
         script.run_for(500);
         assert!(script.is_verified_member(backup), "the working server is no member");
     });
+}
+
+/// Saturates the member `server` with reads. It reports that for another second.
+fn saturate_server(script: &mut Script, server: Endpoint) {
+    script.set_load_enabled(true);
+    let session = script.open_session(server);
+    script.send_lines(session, "READONLY");
+    for _ in 0..300 {
+        script.send_lines(session, &["GET {o}:absent"; 40].join("\n"));
+        script.run_for(1);
+    }
+}
+
+#[test]
+fn saturated_primary_keeps_its_role_while_its_late_frames_arrive() {
+    run_adjusted_script(use_slow_servers, |script| {
+        let [primary, first, second] = script.get_members();
+        saturate_server(script, primary);
+        script.impair_link(&[first, second], &[primary], LinkEffect::Hold, 80);
+        script.run_for(300);
+        assert_eq!(script.count_probe("replication_failover_proposed"), 0);
+    });
+}
+
+#[test]
+fn saturated_primary_loses_its_role_if_it_is_silent_or_receives_nothing() {
+    for (is_frozen, max_outage_ms) in [(true, 90), (false, 160)] {
+        run_adjusted_script(use_slow_servers, |script| {
+            let primary = script.get_primary();
+            saturate_server(script, primary);
+            let machines: Vec<Endpoint> = (0..script.simulation.world.machines.len()).collect();
+            match is_frozen {
+                true => script.inject_fault(&[primary], FaultKind::Freeze, 1_000),
+                false => script.impair_link(&machines, &[primary], LinkEffect::Drop, 1_000),
+            }
+            let outage_ms = script.wait_until(|script| script.get_primary() != primary);
+            assert!(outage_ms <= max_outage_ms, "the failover took {outage_ms} ms");
+        });
+    }
+}
+
+#[test]
+fn saturated_backup_is_evicted_for_a_long_stall_of_its_disk_only() {
+    for (stall_ms, is_evicted) in [(90, false), (200, true)] {
+        run_adjusted_script(use_slow_servers, |script| {
+            let [_, _, backup] = script.get_members();
+            saturate_server(script, backup);
+            script.inject_fault(&[backup], FaultKind::StallDisk, stall_ms);
+            script.submit_command("SET {o}:key value");
+            script.run_for(300);
+            assert_eq!(script.count_probe("replication_eviction_proposed") > 0, is_evicted, "{stall_ms} ms");
+        });
+    }
 }

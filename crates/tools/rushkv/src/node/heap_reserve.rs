@@ -78,7 +78,8 @@ unsafe fn populate_huge_page(range: Range<usize>) {
     for address in range.clone().step_by(PAGE_BYTES) {
         // SAFETY: the byte is writable. The atomic addition of zero keeps its value, also while its owner writes it. The compiler
         // would replace it with a load if it knew the operand.
-        unsafe { AtomicU8::from_ptr(address as *mut u8) }.fetch_add(std::hint::black_box(0), Ordering::Relaxed);
+        unsafe { AtomicU8::from_ptr(address as *mut u8) }
+            .fetch_add(std::hint::black_box(0), Ordering::Relaxed);
         if address == range.start {
             advise_range(&range, libc::MADV_NOHUGEPAGE);
         }
@@ -102,6 +103,22 @@ fn find_mapping(mappings: &str, address: usize) -> Option<Range<usize>> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn reserve_keeps_the_heap_unchanged_and_lets_no_other_fault_create_a_huge_page() {
+        let block = vec![7_u8; 1 << 20];
+        let mut reserve = HeapReserve::new();
+        // Other tests allocate concurrently.
+        while reserve.populated.is_empty() {
+            reserve.extend_reserve();
+        }
+        assert!(reserve.populated.len() >= RESERVE_BYTES - 1, "{:?}", reserve.populated);
+        assert!(block.iter().all(|&byte| byte == 7));
+        let mappings = std::fs::read_to_string("/proc/self/smaps").unwrap();
+        let (_, details) = mappings.split_once(&format!("{:x}-", reserve.populated.start)).unwrap();
+        let flags = details.lines().find(|line| line.starts_with("VmFlags:")).unwrap();
+        assert!(!flags.contains(" hg"), "{flags}");
+    }
 
     #[test]
     fn finds_the_mapping_of_an_address() {
