@@ -19,14 +19,18 @@ use crate::direct_loads::DirectLoads;
 use crate::elements::{KeyRange, ScanEnd, build_successor};
 use crate::job_memory::Reservation;
 use crate::load::{Load, PageRequest, is_loaded_whole};
+use crate::member_filter::has_members;
 use crate::object::Object;
 use crate::partition::WORK_UNITS_PER_MUTATION;
+use xxhash_rust::xxh3::xxh3_64;
 
 /// A write may have this fraction of the budget of the cache, about an eighth of the memory. It is at once in its request, the
 /// copy for its job, the mutations, the log, the cache and a checkpoint.
 const WRITE_LIMIT_DIVISOR: usize = 5;
 /// The first element misses of an attempt read ahead. A request with more names scattered elements.
 const MAX_READ_AHEAD_LOADS: usize = 4;
+/// Of the writes that miss a member, one in this many reads ahead, so that a busy collection still becomes cached.
+const WRITES_PER_READ_AHEAD: u64 = 16;
 /// A forward scan of at least this many elements first loads no more than its own length.
 const MIN_WHOLE_PAGE_ELEMENTS: u64 = 16;
 /// A page of elements doubles with each wait of its request, this many times.
@@ -206,6 +210,14 @@ impl<'a> CacheView<'a> {
         }
     }
 
+    /// Returns whether a write loads only its own member, which costs no read of the device if that is new.
+    fn skips_read_ahead(&self, key: Key<'_>, element: &[u8]) -> bool {
+        self.sees_pending
+            && self.limits.scattered_page_elements == 1
+            && matches!(self.find_object(key).map(Object::get_header), Some(Ok(Some(header))) if has_members(header))
+            && !xxh3_64(element).is_multiple_of(WRITES_PER_READ_AHEAD)
+    }
+
     #[cold]
     fn record_miss(&self, key: Key<'_>, page: Option<PageRequest>) -> Miss {
         let element_limit = self.limits.whole_load_elements;
@@ -274,6 +286,8 @@ impl View for CacheView<'_> {
                 let is_scattered = self.loads.borrow().len() >= MAX_READ_AHEAD_LOADS;
                 let limit = if is_scattered {
                     self.limits.scattered_page_elements
+                } else if self.skips_read_ahead(key, element) {
+                    1
                 } else {
                     self.limits.page_elements
                 };

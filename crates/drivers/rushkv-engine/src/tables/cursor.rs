@@ -3,6 +3,7 @@
 use std::borrow::Cow;
 use std::sync::Arc;
 
+use rushkv_store::{is_header_key, is_member_key};
 use rushkv_types::prefetch_value;
 use rushkv_types::storage::{Scan, Visit};
 
@@ -30,11 +31,13 @@ impl<'a> TableCursor<'a> {
         let mut cursor =
             Self { table, partition, partition_index, next_block_index, entry: BlockCursor::default() };
         let result = cursor.read_next_block(access);
-        // If the scan continues beyond a block that it waits for, both reads overlap.
+        // If the scan ends in the block after the one that it waits for, both reads overlap. A longer one is usually a page of a
+        // large collection, which stops early.
         if result.is_none()
             && matches!(access.mode, ReadMode::Fetching { .. })
             && let Some(&handle) = cursor.partition.get_value(cursor.next_block_index + 1)
             && cursor.partition.compare_key(cursor.next_block_index, scan.end).is_lt()
+            && cursor.partition.compare_key(cursor.next_block_index + 1, scan.end).is_ge()
         {
             table.file.read_block(handle, access.mode);
         }
@@ -88,6 +91,8 @@ struct RunCursor<'a> {
 struct Merge<'a, 'b, 'c> {
     scan: Scan<'b>,
     hash: PrefixHash,
+    /// Present if the scan covers only the key of one member.
+    member_hash: Option<PrefixHash>,
     mode: &'b mut ReadMode<'c>,
     /// The runs that have entries left, from the newest to the oldest.
     cursors: Vec<RunCursor<'a>>,
@@ -103,8 +108,10 @@ pub(super) fn merge_runs(
     mode: &mut ReadMode,
     visit: Visit<'_>,
 ) -> Result<(), Vec<u8>> {
-    let mut merge =
-        Merge { scan, hash: PrefixHash::new(scan.start), mode, cursors: Vec::new(), last_key: None };
+    let is_member_scan = scan.end.strip_suffix(&[0]) == Some(scan.start) && is_member_key(scan.start);
+    let (hash, member_hash) =
+        (PrefixHash::new(scan.start), is_member_scan.then(|| PrefixHash::for_member(scan.start)));
+    let mut merge = Merge { scan, hash, member_hash, mode, cursors: Vec::new(), last_key: None };
     let result = merge.visit_entries(tables, visit);
     result.ok_or_else(|| merge.last_key.map_or_else(|| scan.start.to_vec(), |key| [&key[..], &[0]].concat()))
 }
@@ -136,12 +143,14 @@ impl<'a> Merge<'a, '_, '_> {
                 false => self.seek_run(tables.get_remaining_tables(candidate), is_oldest_run),
             };
             // A collection needs a block of each run that has it, so all of them are requested together.
-            let requests_other_runs =
-                self.last_key.is_some() && matches!(self.mode, ReadMode::Fetching { .. });
+            let requests_other_runs = (self.last_key.is_some() || !is_header_key(self.scan.start))
+                && matches!(self.mode, ReadMode::Fetching { .. });
             is_declined |= result.is_none();
             let Some(cursor) = result.or(requests_other_runs.then_some(None))? else { continue };
             // No older run can have an earlier entry. A string, which is only this one, thus needs none of them.
-            let is_first = self.last_key.is_none() && cursor.cursor.entry.get_user_key() == self.scan.start;
+            let is_first = !is_declined
+                && self.last_key.is_none()
+                && cursor.cursor.entry.get_user_key() == self.scan.start;
             if is_first && !visit_entry(&cursor.cursor.entry, &mut self.last_key, visit)? {
                 return Some(());
             }
@@ -186,7 +195,7 @@ impl<'a> Merge<'a, '_, '_> {
         let table = table.open_table(self.mode).filter(|table| !table.has_deleted_range(self.scan))?;
         let filter_index = filter_index.unwrap_or_else(|| table.search_filter_partition(self.scan.start));
         let access = &mut Access { mode: self.mode, is_oldest_run };
-        if !table.may_contain(filter_index, self.hash, access)? {
+        if !table.may_contain(filter_index, self.hash, self.member_hash, access)? {
             return Some(None);
         }
         let cursor = TableCursor::seek_key(table, self.scan, access)?;
