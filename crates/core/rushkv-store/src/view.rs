@@ -22,15 +22,12 @@ use crate::load::{Load, PageRequest, is_loaded_whole};
 use crate::member_filter::has_members;
 use crate::object::Object;
 use crate::partition::WORK_UNITS_PER_MUTATION;
-use xxhash_rust::xxh3::xxh3_64;
 
 /// A write may have this fraction of the budget of the cache, about an eighth of the memory. It is at once in its request, the
 /// copy for its job, the mutations, the log, the cache and a checkpoint.
 const WRITE_LIMIT_DIVISOR: usize = 5;
 /// The first element misses of an attempt read ahead. A request with more names scattered elements.
 const MAX_READ_AHEAD_LOADS: usize = 4;
-/// Of the writes that miss a member, one in this many reads ahead, so that a busy collection still becomes cached.
-const WRITES_PER_READ_AHEAD: u64 = 16;
 /// A forward scan of at least this many elements first loads no more than its own length.
 const MIN_WHOLE_PAGE_ELEMENTS: u64 = 16;
 /// A page of elements doubles with each wait of its request, this many times.
@@ -210,12 +207,15 @@ impl<'a> CacheView<'a> {
         }
     }
 
-    /// Returns whether a write loads only its own member, which costs no read of the device if that is new.
-    fn skips_read_ahead(&self, key: Key<'_>, element: &[u8]) -> bool {
+    /// Returns whether a write loads only its own member, which costs no read of the device if that is new. Writes that overlap
+    /// read ahead, so that a busy collection becomes cached.
+    fn skips_read_ahead(&self, key: Key<'_>) -> bool {
+        let is_quiet_collection = |object: &Object| {
+            object.overlay.is_none() && matches!(object.get_header(), Ok(Some(header)) if has_members(header))
+        };
         self.sees_pending
             && self.limits.scattered_page_elements == 1
-            && matches!(self.find_object(key).map(Object::get_header), Some(Ok(Some(header))) if has_members(header))
-            && !xxh3_64(element).is_multiple_of(WRITES_PER_READ_AHEAD)
+            && self.find_object(key).is_some_and(is_quiet_collection)
     }
 
     #[cold]
@@ -286,7 +286,7 @@ impl View for CacheView<'_> {
                 let is_scattered = self.loads.borrow().len() >= MAX_READ_AHEAD_LOADS;
                 let limit = if is_scattered {
                     self.limits.scattered_page_elements
-                } else if self.skips_read_ahead(key, element) {
+                } else if self.skips_read_ahead(key) {
                     1
                 } else {
                     self.limits.page_elements

@@ -35,6 +35,7 @@ pub struct MemoryBudget {
     eviction_count: Cell<u64>,
     /// See [`MemoryAccount::try_acquire_drain_permit`].
     drain_permits: Semaphore,
+    finished_drain_count: Cell<u64>,
 }
 
 impl MemoryBudget {
@@ -47,6 +48,7 @@ impl MemoryBudget {
             spare_memory,
             eviction_count,
             drain_permits: Semaphore::new(1),
+            finished_drain_count: Cell::new(0),
         })
     }
 
@@ -172,6 +174,15 @@ impl MemoryAccount {
     /// Returns the only permit to read a long input before a pop. Concurrent reads would use up the memory before any ends.
     pub fn try_acquire_drain_permit(&self) -> Option<SemaphorePermit<'_>> {
         self.budget.drain_permits.try_acquire().ok()
+    }
+
+    /// Records that the holder of that permit has found the end of its input.
+    pub fn record_finished_drain(&self) {
+        self.budget.finished_drain_count.update(|count| count + 1);
+    }
+
+    pub fn get_finished_drain_count(&self) -> u64 {
+        self.budget.finished_drain_count.get()
     }
 
     /// Records that the connection has `usage`, and closes the largest connections while the limit is exceeded.

@@ -26,7 +26,7 @@ const CHECK_INTERVAL: Duration = Duration::from_millis(100);
 const DRAIN_TIMEOUT: Duration = Duration::from_millis(300);
 /// The most input that a woken pop reads without [`MemoryAccount::try_acquire_drain_permit`].
 const SHORT_INPUT_BYTES: usize = 512 << 10;
-/// A woken pop fails if it still waits for memory after this time.
+/// A woken pop fails if it waits for memory, and no other one has finished reading its input for this time.
 const MEMORY_TIMEOUT: Duration = Duration::from_secs(15);
 
 /// The progress of reading the input before a woken pop.
@@ -34,6 +34,8 @@ struct Drain<'a> {
     /// The size of the input that proves that the client has sent bytes after the latest wait.
     proof_bytes: usize,
     memory_deadline: Instant,
+    /// [`MemoryAccount::get_finished_drain_count`] when that deadline was set.
+    finished_count: u64,
     permit: Option<SemaphorePermit<'a>>,
 }
 
@@ -69,9 +71,14 @@ impl<'a> InputMonitor<'a> {
             None => self.drain.insert(Drain {
                 proof_bytes: input_bytes + socket.tcp_state.count_unread_bytes()? + MAX_SEND_BUFFER_BYTES,
                 memory_deadline: Instant::now() + MEMORY_TIMEOUT,
+                finished_count: account.get_finished_drain_count(),
                 permit: None,
             }),
         };
+        if drain.finished_count != account.get_finished_drain_count() {
+            drain.finished_count = account.get_finished_drain_count();
+            drain.memory_deadline = Instant::now() + MEMORY_TIMEOUT;
+        }
         if drain.permit.is_none() && input_bytes >= SHORT_INPUT_BYTES {
             drain.permit = account.try_acquire_drain_permit();
         }
@@ -116,6 +123,11 @@ impl<'a> InputMonitor<'a> {
             _ if self.drain_deadline.is_some() => (InputState::Unknown, self.drain_deadline),
             _ => (InputState::Open, None),
         };
+        if matches!(state, InputState::Open | InputState::Ended)
+            && self.drain.as_ref().is_some_and(|drain| drain.permit.is_some())
+        {
+            account.record_finished_drain();
+        }
         if let Some(wake_at) = wake_at {
             self.timer.as_mut().reset(wake_at);
             if self.timer.as_mut().poll(context).is_ready() {

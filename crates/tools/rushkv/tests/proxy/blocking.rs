@@ -390,12 +390,22 @@ const WOKEN_CLIENT_COUNT: usize = 20;
 
 /// Blocks clients with `commands`, sends 30 MB behind each, and wakes all at once. `check_replies` reads the replies to `commands`.
 fn wake_full_pipelines(commands: &str, check_replies: impl Fn(&Proxy, &mut PlainClient) + Sync) {
-    let (text, echo_count) = ("x".repeat(50_000), 600);
+    wake_pipelines(WOKEN_CLIENT_COUNT, 600, commands, check_replies);
+}
+
+/// The same with `client_count` clients, and `echo_count` requests of 50 kB behind each.
+fn wake_pipelines(
+    client_count: usize,
+    echo_count: usize,
+    commands: &str,
+    check_replies: impl Fn(&Proxy, &mut PlainClient) + Sync,
+) {
+    let text = "x".repeat(50_000);
     let pipeline = &format!("ECHO {text}\r\n").repeat(echo_count);
     let cluster = start_cluster();
     let proxy = Proxy::start(&cluster, &["--threads", "1", "--thread-memory", "192MiB"]);
     let mut clients: Vec<_> =
-        (1..=WOKEN_CLIENT_COUNT).map(|count| block_client(&cluster, &proxy, commands, count)).collect();
+        (1..=client_count).map(|count| block_client(&cluster, &proxy, commands, count)).collect();
     std::thread::scope(|scope| {
         for client in &mut clients {
             let mut stream = client.stream.try_clone().unwrap();
@@ -408,7 +418,7 @@ fn wake_full_pipelines(commands: &str, check_replies: impl Fn(&Proxy, &mut Plain
             });
         }
         std::thread::sleep(Duration::from_millis(500));
-        proxy.connect().execute_command(&format!("RPUSH jobs{}", " a".repeat(WOKEN_CLIENT_COUNT)));
+        proxy.connect().execute_command(&format!("RPUSH jobs{}", " a".repeat(client_count)));
     });
     proxy.assert_peak_memory_below(400 << 20);
 }
@@ -416,6 +426,12 @@ fn wake_full_pipelines(commands: &str, check_replies: impl Fn(&Proxy, &mut Plain
 #[test]
 fn full_pipelines_that_wake_together_get_their_items() {
     wake_full_pipelines("BLPOP jobs 0", |_, client| assert_eq!(client.read_reply().unwrap(), "[jobs a]"));
+}
+
+/// The proxy reads their input one after another, for at least 300 ms each.
+#[test]
+fn woken_pops_wait_for_memory_as_long_as_others_advance() {
+    wake_pipelines(70, 100, "BLPOP jobs 0", |_, client| assert_eq!(client.read_reply().unwrap(), "[jobs a]"));
 }
 
 #[test]
