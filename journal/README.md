@@ -94,6 +94,7 @@ Each file records one design decision: the problem, the options with their figur
 - [Where the time goes](where-the-time-goes.md)
 - [Executing a read on arrival](held-reads.md)
 - [The hot path of cached operations](cached-hot-path.md)
+- [The cache misses of a cached request](cache-misses.md)
 - [The round trip of a write with a TTL](ttl-round-trip.md)
 - [I/O threads](io-threads.md)
 - [Loads from the device](device-reads.md)

@@ -30,7 +30,7 @@ pub use ids::{Address, ClusterId, EntryId, Epoch, Member, PartitionId, ReplicaId
 pub use map::{
     ClusterMap, Configuration, DeletionRevision, MapDelta, REPLICA_COUNT, StoreInfo, StoreRecord, StoreState,
 };
-pub use prefetch::{prefetch_start, prefetch_value};
+pub use prefetch::{prefetch_start, prefetch_tail, prefetch_value};
 pub use progress::JobProgress;
 pub use random::Random;
 pub use slot::{

@@ -11,9 +11,19 @@ pub fn prefetch_value<T: ?Sized>(value: &T) {
 /// Like [`prefetch_value`], for at most the first `max_bytes` of `value`.
 #[inline]
 pub fn prefetch_start<T: ?Sized>(value: &T, max_bytes: usize) {
-    let start = std::ptr::from_ref(value).cast::<i8>();
+    prefetch_bytes(std::ptr::from_ref(value).cast(), size_of_val(value).min(max_bytes));
+}
+
+/// Prefetches the `byte_count` bytes behind `items`, which an append writes. A store that misses the cache blocks all later stores.
+#[inline]
+pub fn prefetch_tail<T>(items: &[T], byte_count: usize) {
+    prefetch_bytes(items.as_ptr_range().end.cast(), byte_count);
+}
+
+#[inline]
+fn prefetch_bytes(start: *const i8, byte_count: usize) {
     let misalignment = start.addr() % CACHE_LINE_BYTES;
-    for offset in (0..misalignment + size_of_val(value).min(max_bytes)).step_by(CACHE_LINE_BYTES) {
+    for offset in (0..misalignment + byte_count).step_by(CACHE_LINE_BYTES) {
         prefetch_line(start.wrapping_sub(misalignment).wrapping_add(offset));
     }
 }

@@ -284,6 +284,7 @@ impl Server {
     /// work, which must not stop new input. With a larger share, new input would park requests faster than they are retried.
     #[inline]
     pub(crate) fn resume_woken_share(&mut self, host: &mut dyn Host) {
+        let mut prefetched_count = 0_usize;
         while self.waiting.has_woken()
             && self.is_within_budget(
                 (self.turn.woken_count * 8).div_ceil(7),
@@ -291,6 +292,10 @@ impl Server {
                 0,
             )
         {
+            if prefetched_count == 0 {
+                prefetched_count = self.prefetch_runnable_requests();
+            }
+            prefetched_count = prefetched_count.saturating_sub(1);
             let start = self.now;
             self.resume_woken_request(host);
             self.turn.woken_count += 1;
@@ -437,6 +442,7 @@ impl Server {
     #[inline]
     pub(crate) fn receive_client_data(&mut self, host: &mut dyn Host, id: ConnectionId, bytes: &[u8]) {
         self.replicator.check_clocks(host, self.now);
+
         // Notifications wait until a request could observe them, so that commits form larger batches.
         self.process_notifications(host);
         // Held requests run before any new input, so that they get the write capacity that was just freed.
@@ -532,6 +538,16 @@ impl Server {
         }
     }
 
+    /// Tells the engine and the checkpoints if the store waits for them.
+    fn report_store_backlog(&mut self, host: &mut dyn Host) {
+        if self.store.is_write_throttled() {
+            host.record_engine_backlog();
+        }
+        if self.store.is_mostly_unpersisted() {
+            self.replicator.ensure_checkpoint();
+        }
+    }
+
     /// Writes the replies of this turn, and passes the memory that this frees to whatever waits for it.
     fn flush_clients(&mut self, host: &mut dyn Host) {
         self.clients.flush_connections(host, self.now, |id| self.waiting.wake_output_waiters(id, self.now));
@@ -614,6 +630,10 @@ impl Node for Server {
         let has_due_fragments = self.append_fragments();
         // The request whose fragments are complete logs its last one before any other write runs.
         self.process_notifications(host);
+        // Under a backlog, the requests behind those reads would take the budget of the connections in the fair queue.
+        if !self.clients.has_scheduled() {
+            self.release_granted_reads(host);
+        }
         self.resolve_orphaned_replies(host);
         self.sweep_timeouts(host);
         self.start_item_returns(host);
@@ -623,12 +643,7 @@ impl Node for Server {
         self.wake_answered_writes();
         self.run_scheduled_connections(host);
         self.poll_map_confirmations(host);
-        if self.store.is_write_throttled() {
-            host.record_engine_backlog();
-        }
-        if self.store.is_mostly_unpersisted() {
-            self.replicator.ensure_checkpoint();
-        }
+        self.report_store_backlog(host);
 
         self.process_notifications(host);
         let read_deadline = self.release_held_reads(host);

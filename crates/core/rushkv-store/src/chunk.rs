@@ -163,10 +163,16 @@ impl Chunk {
         prefetch_value(&self.bytes[self.bytes.len().saturating_sub(1024)..]);
     }
 
+    /// Prefetches the slots that a search reads.
+    #[inline]
+    pub fn prefetch_slots(&self) {
+        prefetch_value(&self.slots[self.slots.len().saturating_sub(64)..]);
+    }
+
     /// Prefetches the slots, and the bytes before and after the position of the next entry.
     #[inline]
     pub fn prefetch_for_write(&self) {
-        prefetch_value(&self.slots[self.slots.len().saturating_sub(64)..]);
+        self.prefetch_slots();
         let compared_bytes = if self.bytes.len() <= 1024 { 1024 } else { 128 };
         prefetch_value(&self.bytes[self.bytes.len().saturating_sub(compared_bytes)..]);
     }

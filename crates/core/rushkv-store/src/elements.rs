@@ -110,6 +110,18 @@ impl Elements {
         &self.find_segment(Unbounded).chunk
     }
 
+    /// Returns the chunk that holds all of a small collection, or the lowest member elements of a large one.
+    #[inline]
+    pub fn get_first_chunk(&self) -> &Chunk {
+        &self.first.chunk
+    }
+
+    /// Returns the segments after the first, without reading them.
+    #[inline]
+    pub fn get_later_segments(&self) -> Option<&SegmentList> {
+        self.tree.as_ref().map(|tree| &tree.segments)
+    }
+
     #[inline]
     pub fn prefetch_for_drop(&self) {
         self.first.chunk.prefetch_for_drop();

@@ -9,6 +9,8 @@
 use std::cell::Cell;
 use std::ops::Bound;
 
+use rushkv_types::prefetch_value;
+
 use crate::Ticket;
 use crate::chunk::Chunk;
 
@@ -17,6 +19,9 @@ const MAX_BLOCK_SEGMENTS: usize = if cfg!(test) { 4 } else { 128 };
 
 /// The cost of counting the slots of a chunk, relative to that of one element of a scan.
 const WORK_UNITS_PER_COUNTED_CHUNK: u64 = 8;
+
+/// Covers a collection of a few hundred elements.
+const PREFETCHED_PREFIX_COUNT: usize = 8;
 
 /// A chunk, and the state of its eviction.
 #[derive(Debug)]
@@ -114,6 +119,13 @@ impl<T: Bounded> Level<T> {
             })
     }
 
+    /// Prefetches the last item, and the prefixes with which a search starts.
+    #[inline]
+    fn prefetch_end(&self) {
+        self.items.last().into_iter().for_each(prefetch_value);
+        prefetch_value(&self.prefixes[self.prefixes.len().saturating_sub(PREFETCHED_PREFIX_COUNT)..]);
+    }
+
     fn insert_item(&mut self, index: usize, item: T) {
         self.element_count.set(None);
         self.prefixes.insert(index, compute_prefix(item.get_lower_bound()));
@@ -140,6 +152,18 @@ pub(crate) struct SegmentList {
 }
 
 impl SegmentList {
+    /// Prefetches the end of the list of blocks.
+    #[inline]
+    pub fn prefetch_blocks(&self) {
+        self.blocks.prefetch_end();
+    }
+
+    /// Prefetches the end of the last block.
+    #[inline]
+    pub fn prefetch_last_block(&self) {
+        self.blocks.items.last().into_iter().for_each(Level::prefetch_end);
+    }
+
     pub fn into_segments(self) -> impl Iterator<Item = Segment> {
         self.blocks.items.into_iter().flat_map(|block| block.items)
     }

@@ -9,6 +9,7 @@
 use rushkv_types::Instant;
 
 use super::context::Context;
+use super::peers::PeerIndex;
 use super::primary::Primary;
 use super::read_states::ReadGroup;
 use super::reads::subtract_write_margin;
@@ -32,13 +33,19 @@ impl Context {
         })
     }
 
+    /// Returns whether the lease from `peer` covers `arrival`.
+    #[inline]
+    pub fn has_granted(&self, peer: PeerIndex, arrival: Arrival) -> bool {
+        arrival.time < self.peers[peer].holder.get_deadline()
+    }
+
     /// Succeeds if the reads of `group` up to `arrival` are confirmed. Otherwise asks the peers, and the manager if one of them is
     /// late, and returns the time of the next check.
     #[inline]
     pub fn confirm_read_group(&mut self, group: ReadGroup, arrival: Arrival) -> Result<(), Instant> {
         let mut is_granted = true;
         for peer in group.iter_peers() {
-            if arrival.time < self.peers[peer].holder.get_deadline() {
+            if self.has_granted(peer, arrival) {
                 continue;
             }
             is_granted = false;

@@ -1,6 +1,6 @@
 //! The state that reads need of each partition. See [`super::read_groups`].
 
-use rushkv_types::{Instant, PartitionId};
+use rushkv_types::{Instant, PartitionId, prefetch_value};
 
 use super::peers::PeerIndex;
 
@@ -46,6 +46,11 @@ impl ReadStates {
     #[inline]
     pub fn get_state(&self, partition: PartitionId) -> ReadState {
         self.0.get(partition.to_index()).copied().unwrap_or_default()
+    }
+
+    #[inline]
+    pub fn prefetch_state(&self, partition: PartitionId) {
+        self.0.get(partition.to_index()).into_iter().for_each(prefetch_value);
     }
 
     #[inline]

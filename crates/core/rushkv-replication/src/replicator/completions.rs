@@ -4,8 +4,9 @@ use rushkv_log::LogCompletion;
 use rushkv_types::driver::{Host, JobLane, JobOutput};
 use rushkv_types::storage::{StorageError, StorageResult};
 use rushkv_types::{Duration, PartitionId, ReplicaId};
+use smallvec::SmallVec;
 
-use super::Replicator;
+use super::{PREFETCHED_MESSAGES, Replicator};
 use crate::jobs::Completion;
 use crate::snapshot::incoming::write_first_pieces;
 
@@ -45,9 +46,17 @@ impl Replicator {
                 context.copies.record_log_latency(latency);
             }
         }
-        while let Some(mark) = context.log.pop_synced_mark() {
-            if let Some(replica) = self.replicas.get_mut(mark.partition) {
-                replica.handle_sync(context, mark);
+        let mut marks = SmallVec::<[_; PREFETCHED_MESSAGES]>::new();
+        loop {
+            marks.extend(std::iter::from_fn(|| self.context.log.pop_synced_mark()).take(PREFETCHED_MESSAGES));
+            if marks.is_empty() {
+                break;
+            }
+            marks.iter().for_each(|mark| self.prefetch_follower(mark.partition));
+            for mark in marks.drain(..) {
+                if let Some(replica) = self.replicas.get_mut(mark.partition) {
+                    replica.handle_sync(&mut self.context, mark);
+                }
             }
         }
         self.record_map_sync();

@@ -320,7 +320,7 @@ impl Replicator {
 
     /// Takes the next messages from the `body` of a frame and prefetches their replicas, so that those cache misses overlap.
     fn take_envelopes<'a>(&mut self, body: &mut &'a [u8]) -> SmallVec<[Envelope<'a>; PREFETCHED_MESSAGES]> {
-        let mut envelopes = SmallVec::new();
+        let mut envelopes = SmallVec::<[Envelope<'_>; _]>::new();
         while !body.is_empty() && envelopes.len() < PREFETCHED_MESSAGES {
             let Ok(envelope) = take_value::<Envelope<'_>>(body) else {
                 // A later release may append messages that this one does not know.
@@ -331,16 +331,27 @@ impl Replicator {
             self.prefetch_receiver(&envelope);
             envelopes.push(envelope);
         }
+        for envelope in
+            envelopes.iter().filter(|envelope| matches!(envelope.message, Message::Prepare { .. }))
+        {
+            self.prefetch_log_end(envelope.partition);
+        }
         envelopes
     }
 
-    /// Prefetches the state that the handler of `envelope` needs. Most of the size of a replica is that of a primary's role.
+    /// Prefetches the state that the handler of `envelope` needs.
     #[inline]
     fn prefetch_receiver(&self, &Envelope { partition, ref message, .. }: &Envelope<'_>) {
-        let Some(replica) = self.replicas.get(partition) else { return };
-        if matches!(message, Message::Acknowledge(_)) {
-            return prefetch_value(replica);
+        match message {
+            Message::Acknowledge(_) => self.prefetch_replica(partition, true),
+            _ => self.prefetch_follower(partition),
         }
+    }
+
+    /// Prefetches the state that a follower of `partition` needs. Most of the size of a replica is that of a primary's role.
+    #[inline]
+    fn prefetch_follower(&self, partition: PartitionId) {
+        let Some(replica) = self.replicas.get(partition) else { return };
         prefetch_value(&replica.state);
         prefetch_start(&replica.role, size_of::<Follower>());
         self.context.map.find_configuration(partition).inspect(|each| prefetch_value(&each.recovery_epoch));

@@ -58,6 +58,17 @@ impl Replicator {
         if is_write || !self.context.settings.lease_period.is_zero() {
             self.replicas.get(partition).inspect(|replica| prefetch_value(*replica));
         }
+        if !is_write {
+            self.context.reads.prefetch_state(partition);
+        }
+    }
+
+    /// Starts loading the memory that the next entry of `partition` needs. Call it some time after [`Self::prefetch_replica`].
+    #[inline]
+    pub fn prefetch_log_end(&self, partition: PartitionId) {
+        if let Some(replica) = self.replicas.get(partition) {
+            replica.state.log.prefetch_end();
+        }
     }
 
     /// Decides what to do with a request that had arrived at `arrival`. `partition` must be in the map.
@@ -145,6 +156,12 @@ impl Replicator {
     #[inline]
     pub fn confirm_read_group(&mut self, group: ReadGroup, arrival: Arrival) -> Result<(), Instant> {
         self.context.confirm_read_group(group, arrival)
+    }
+
+    /// Returns whether the leases of `group` cover `arrival`. [`Self::confirm_read_group`] then succeeds.
+    #[inline]
+    pub fn has_group_granted(&self, group: ReadGroup, arrival: Arrival) -> bool {
+        group.iter_peers().all(|peer| self.context.has_granted(peer, arrival))
     }
 
     /// Counts a read of `arrival` that this server has answered as the primary.

@@ -9,11 +9,13 @@ use std::sync::Arc;
 
 use rushkv_types::control::LogSuffix;
 use rushkv_types::storage::is_continued_payload;
-use rushkv_types::{EntryId, Epoch, Version};
+use rushkv_types::{EntryId, Epoch, Version, prefetch_tail};
 
 /// Leaves room for every increment of a version.
 pub(crate) const MAX_VERSION: Version = Version(u64::MAX / 2);
 const MAX_BLOCK_BYTES: usize = 64 << 10;
+/// Covers the payload of a typical write.
+const PREFETCHED_PAYLOAD_BYTES: usize = 256;
 
 /// Consecutive entries of one epoch. A block is never empty.
 #[derive(Clone, Debug)]
@@ -178,6 +180,15 @@ impl EntryLog {
     /// Closes the open block, so that it can be shared and trimmed.
     pub fn close_block(&mut self) {
         self.blocks.extend(self.open_block.take().map(Arc::new));
+    }
+
+    /// Prefetches the memory that the next [`Self::push_entry`] writes.
+    #[inline]
+    pub fn prefetch_end(&self) {
+        if let Some(block) = &self.open_block {
+            prefetch_tail(&block.bytes, PREFETCHED_PAYLOAD_BYTES);
+            prefetch_tail(&block.ends, size_of::<u32>());
+        }
     }
 
     #[inline]

@@ -13,6 +13,7 @@ use foldhash::fast::FixedState;
 use rushkv_types::driver::{ConnectionId, Host};
 use rushkv_types::{
     Address, Duration, Instant, PartitionId, SLOT_COUNT, Slot, compute_min_peer_duration, get_hash_key,
+    prefetch_value,
 };
 
 use crate::executor::request::{Destination, Operation, Request, RequestHeader};
@@ -155,6 +156,12 @@ impl SupersededWrites {
         if !self.is_recording(host) {
             self.key_arrivals.clear();
         }
+    }
+
+    /// Prefetches what [`Self::record_attempt`] needs for `slot`.
+    #[inline]
+    pub(crate) fn prefetch_slot(&self, slot: Slot) {
+        prefetch_value(&self.slot_arrivals[usize::from(slot)]);
     }
 
     /// Records the arrival of a write that is no flush in its slot. One from a tunnel has [`Self::record_forwarded_write`].

@@ -34,7 +34,7 @@ const INDEX_ENTRY_BYTES: usize = 320;
 pub(crate) type BlockingOrder = (Instant, u64);
 
 struct BlockedRequest {
-    request: ParkedRequest,
+    request: Box<ParkedRequest>,
     /// The time at which the command replies with null.
     deadline: Instant,
     /// The arrival whose confirmation the next recheck requires. It was requested at `request.held_since`.
@@ -130,7 +130,7 @@ impl Request<'_> {
 
 impl BlockedRequests {
     /// Adds a request that has blocked. One that has blocked before keeps its position.
-    pub(crate) fn insert_request(&mut self, mut request: ParkedRequest) {
+    pub(crate) fn insert_request(&mut self, mut request: Box<ParkedRequest>) {
         self.insertion_count += 1;
         request.resolved_frame =
             self.resolved_frame.take().map(Vec::into_boxed_slice).or(request.resolved_frame);
@@ -166,7 +166,7 @@ impl BlockedRequests {
     }
 
     /// Removes a request. If it is ready, its successors become ready instead.
-    fn remove_request(&mut self, order: BlockingOrder) -> ParkedRequest {
+    fn remove_request(&mut self, order: BlockingOrder) -> Box<ParkedRequest> {
         let BlockedRequest { request, due_at, .. } = self.requests.remove(&order).expect("it is blocked");
         self.by_due_time.remove(&(due_at, order));
         let slot = self.slots.get_mut(&request.header.slot).expect("a blocked request has keys");
@@ -261,7 +261,12 @@ impl WaitingRequests {
 
     /// Parks `request` again after an attempt with precedence. It keeps that only while it waits for the partition, so
     /// a client that does not read its replies delays no other one.
-    pub(crate) fn enqueue_with_precedence(&mut self, wait: Wait, mut request: ParkedRequest, now: Arrival) {
+    pub(crate) fn enqueue_with_precedence(
+        &mut self,
+        wait: Wait,
+        mut request: Box<ParkedRequest>,
+        now: Arrival,
+    ) {
         let slot = request.header.slot;
         request.header.has_precedence = !matches!(
             wait,

@@ -13,9 +13,10 @@ use rushkv_commands::{Command, ItemReturn, Pop};
 use rushkv_metrics::history::DelayCause;
 use rushkv_replication::WriteOutcome;
 use rushkv_types::driver::Host;
-use rushkv_types::{Duration, EntryId, FeatureVersion, Instant, PartitionId, Slot, Version};
+use rushkv_types::{Duration, EntryId, FeatureVersion, Instant, PartitionId, Slot, Version, prefetch_value};
 
 use crate::admin::slow_log::RequestSummary;
+use crate::executor::box_pool::BoxPool;
 use crate::executor::request::{Operation, Origin, Request, RequestHeader};
 use crate::executor::uncertain_writes::{UncertainWrites, compute_uncertain_time};
 use crate::forwarding::holds::{HoldScope, get_scope};
@@ -95,7 +96,7 @@ impl UncommittedReply {
 }
 
 /// Sets [`UncommittedReply::next_write`] for all replies in `queue`.
-fn link_next_writes(queue: &mut VecDeque<UncommittedReply>) {
+fn link_next_writes(queue: &mut VecDeque<Box<UncommittedReply>>) {
     let mut next_writes = BTreeMap::new();
     for reply in queue.iter_mut().rev().filter(|reply| reply.origin.is_ordered()) {
         reply.next_write = next_writes.get(&reply.origin.connection).copied();
@@ -121,10 +122,11 @@ fn link_next_writes(queue: &mut VecDeque<UncommittedReply>) {
 /// All replies that wait for a commit.
 pub(crate) struct UncommittedReplies {
     /// The replies of each promoted partition, in version order.
-    queues: HashMap<PartitionId, VecDeque<UncommittedReply>>,
+    queues: HashMap<PartitionId, VecDeque<Box<UncommittedReply>>>,
     /// The replies that were uncommitted at a demotion, in the order of their deciding entries.
-    orphans: BTreeMap<PartitionId, VecDeque<UncommittedReply>>,
+    orphans: BTreeMap<PartitionId, VecDeque<Box<UncommittedReply>>>,
     reply_count: usize,
+    pool: BoxPool<UncommittedReply>,
     pub uncertain_writes: UncertainWrites,
 }
 
@@ -134,12 +136,23 @@ impl UncommittedReplies {
             queues: create_hash_map(seed),
             orphans: BTreeMap::new(),
             reply_count: 0,
+            pool: BoxPool::default(),
             uncertain_writes: UncertainWrites::default(),
         }
     }
 
     pub(crate) fn get_reply_count(&self) -> usize {
         self.reply_count
+    }
+
+    /// Prefetches the reply that the next commit of `partition` releases.
+    #[inline]
+    pub(crate) fn prefetch_first_reply(&self, partition: PartitionId) {
+        self.queues
+            .get(&partition)
+            .and_then(VecDeque::front)
+            .into_iter()
+            .for_each(|reply| prefetch_value(&**reply));
     }
 
     /// Returns the latest version that a reply of the promoted `partition` waits for.
@@ -194,6 +207,7 @@ impl Server {
         uncertain_writes.record_write(reply.scope, dependency.get_version(), reply.uncertain_at, now);
         self.waiting.add_uncommitted_reply(reply.origin, header.partition);
         self.uncommitted.reply_count += 1;
+        let reply = self.uncommitted.pool.create_box(|_| reply);
         let queue = self.uncommitted.queues.entry(header.partition).or_default();
         match dependency {
             Dependency::OwnEntry(_) => queue.push_back(reply),
@@ -227,6 +241,9 @@ impl Server {
                 self.monitor.commit_latency.record_duration(self.now - reply.executed_at);
             }
             self.finish_reply(host, partition, &reply, WriteOutcome::Committed);
+            if !reply.bytes.spilled() && reply.publications.is_none() {
+                self.uncommitted.pool.recycle_box(reply);
+            }
         }
     }
 
@@ -336,10 +353,10 @@ impl Server {
                     || (!reply.can_block
                         && self.reply_timeouts.is_overdue(&self.clients, reply.origin, reply.received_at))
             };
-            if queue.iter().any(is_expired) {
+            if queue.iter().any(|reply| is_expired(reply)) {
                 link_next_writes(queue);
                 let expired: VecDeque<_>;
-                (expired, *queue) = std::mem::take(queue).into_iter().partition(is_expired);
+                (expired, *queue) = std::mem::take(queue).into_iter().partition(|reply| is_expired(reply));
                 expired_replies.extend(expired.into_iter().map(|reply| (partition, reply)));
             }
             // A queue that grew during a stall returns its memory.

@@ -10,12 +10,14 @@ use std::ops::Range;
 use rushkv_replication::{Arrival, ReadGroup};
 use rushkv_store::{Call, Outcome};
 use rushkv_types::driver::Host;
-use rushkv_types::{Instant, PartitionId, Version};
+use rushkv_types::{Instant, PartitionId, Version, prefetch_start, prefetch_tail};
 
 use crate::executor::backup_reads::is_plain_read;
 use crate::executor::request::{Destination, Request, RequestHeader, WatchRole, visit_commands};
 use crate::executor::waiting::{Predecessors, STALL_TIMEOUT, Wait};
-use crate::frontend::clients::LARGE_TRANSFER_BYTES;
+use crate::frontend::clients::{Clients, LARGE_TRANSFER_BYTES};
+use crate::frontend::connection::Connection;
+use crate::frontend::reply_queue::MAX_SHARED_REPLY_BYTES;
 use crate::{HashMap, Server, create_hash_map};
 
 /// A larger advance of the latest possible wall time may have expired a key whose value a held reply has.
@@ -23,10 +25,15 @@ const MAX_CLOCK_ADVANCE_MS: i64 = 3;
 /// The bounds of the pool of buffers.
 const MAX_POOLED_COUNT: usize = 32;
 const MAX_POOLED_BYTES: usize = 128 << 10;
+/// Covers a typical reply.
+const PREFETCHED_REPLY_BYTES: usize = 512;
+/// The limit of the replies of a confirmed batch that are prefetched.
+const PREFETCHED_BATCH_BYTES: usize = 8 << 10;
 
 struct HeldRead {
     header: RequestHeader,
-    /// The position of the reply in [`Buffers::bytes`]. The commands follow it, up to `end_offset`.
+    /// The position of the reply in [`Buffers::bytes`]. The commands follow it, up to `end_offset`. It is empty if the reply is in the
+    /// queue of its RESP connection.
     reply_range: Range<usize>,
     end_offset: usize,
 }
@@ -102,12 +109,20 @@ impl HeldReads {
 
     fn recycle_buffers(&mut self, mut buffers: Buffers) {
         let memory_bytes = buffers.bytes.capacity() + buffers.reads.capacity() * size_of::<HeldRead>();
-        if self.pool.len() < MAX_POOLED_COUNT && memory_bytes <= MAX_POOLED_BYTES {
+        if self.pool.len() < MAX_POOLED_COUNT && (1..=MAX_POOLED_BYTES).contains(&memory_bytes) {
             buffers.reads.clear();
             buffers.bytes.clear();
             self.pool.push(buffers);
         }
     }
+}
+
+/// Ends the charge for `read`, and returns its connection unless that is closed.
+#[inline]
+fn release_reply_memory<'a>(clients: &'a mut Clients, read: &HeldRead) -> Option<&'a mut Connection> {
+    let connection = clients.modify_connection(read.header.origin.connection)?;
+    connection.held_reply_bytes -= read.get_memory_bytes();
+    Some(connection)
 }
 
 impl Server {
@@ -163,20 +178,31 @@ impl Server {
                 };
             }
         }
-        let reply_range = start_offset..bytes.len();
-        bytes.extend_from_slice(original.frames);
         self.now = host.read_clock();
-        self.turn.reply_bytes += reply_range.len();
-        let mut read = HeldRead { header: *header, reply_range, end_offset: bytes.len() };
+        self.turn.reply_bytes += bytes.len() - start_offset;
         let connection =
             self.clients.modify_connection(origin.connection).expect("a request has a connection");
-        connection.held_reply_bytes += read.get_memory_bytes();
-        read.header.origin = origin.begin_delay(Wait::Confirmation(partition).into(), self.now);
+        let mut origin = origin.begin_delay(Wait::Confirmation(partition).into(), self.now);
         if origin.destination == Destination::Next {
-            read.header.origin.destination = Destination::Reserved(connection.output.reserve_reply());
+            origin.destination = Destination::Reserved(match &bytes[start_offset..] {
+                reply if reply.len() <= MAX_SHARED_REPLY_BYTES => {
+                    let index = connection.output.reserve_unconfirmed_reply(reply);
+                    bytes.truncate(start_offset);
+                    index
+                }
+                _ => connection.output.reserve_reply(),
+            });
             self.waiting.add_held_read(header, group);
         }
+        let reply_range = start_offset..bytes.len();
+        bytes.extend_from_slice(original.frames);
+        let read =
+            HeldRead { header: RequestHeader { origin, ..*header }, reply_range, end_offset: bytes.len() };
+        connection.held_reply_bytes += read.get_memory_bytes();
         batch.buffers.reads.push(read);
+        // The reads of a turn alternate among ten or more batches, which is too many for the processor's own prefetcher.
+        prefetch_tail(&batch.buffers.reads, size_of::<HeldRead>());
+        prefetch_tail(bytes, PREFETCHED_REPLY_BYTES);
         Break(None)
     }
 
@@ -184,10 +210,7 @@ impl Server {
     /// called again. No notification may be pending.
     #[inline]
     pub(crate) fn release_held_reads(&mut self, host: &mut dyn Host) -> Instant {
-        let clock_offset_ms = self.replicator.get_wall_clock().get_latest_offset();
-        if clock_offset_ms.saturating_sub(self.held_reads.clock_offset_ms) > MAX_CLOCK_ADVANCE_MS {
-            self.recall_held_reads(host, |_| true);
-        }
+        self.recall_outdated_reads(host);
         self.held_reads.open_indexes.clear();
         let (mut batches, mut deadline) = (std::mem::take(&mut self.held_reads.batches), Instant::NEVER);
         batches.retain_mut(|batch| {
@@ -203,24 +226,58 @@ impl Server {
         deadline
     }
 
+    /// Sends the replies that the followers have confirmed, so that the requests behind them can run in this turn. No notification may
+    /// be pending.
     #[inline]
-    fn send_held_replies(&mut self, host: &mut dyn Host, Buffers { reads, bytes }: &Buffers) {
-        self.counters.reads += reads.len() as u64;
-        for read @ HeldRead { header, .. } in reads {
-            self.replicator.record_read(header.partition, header.ready_at);
-            self.waiting.remove_held_read(header, self.now);
-            self.release_reply_memory(read);
-            self.send_reply(host, header.origin, Version::NONE, &bytes[read.reply_range.clone()]);
-            if self.is_slow_request(header) {
-                read.visit_request(bytes, |request| self.log_answered_request(request));
+    pub(crate) fn release_granted_reads(&mut self, host: &mut dyn Host) {
+        self.recall_outdated_reads(host);
+        for index in 0..self.held_reads.batches.len() {
+            let Batch { group, arrival, buffers } = &mut self.held_reads.batches[index];
+            if self.replicator.has_group_granted(*group, *arrival) {
+                let buffers = std::mem::take(buffers);
+                self.send_held_replies(host, &buffers);
+                self.held_reads.recycle_buffers(buffers);
             }
         }
     }
 
+    /// Recalls all reads if the clock has advanced by more than [`MAX_CLOCK_ADVANCE_MS`] since the execution of one.
     #[inline]
-    fn release_reply_memory(&mut self, read: &HeldRead) {
-        if let Some(connection) = self.clients.modify_connection(read.header.origin.connection) {
-            connection.held_reply_bytes -= read.get_memory_bytes();
+    fn recall_outdated_reads(&mut self, host: &mut dyn Host) {
+        let clock_offset_ms = self.replicator.get_wall_clock().get_latest_offset();
+        if clock_offset_ms.saturating_sub(self.held_reads.clock_offset_ms) > MAX_CLOCK_ADVANCE_MS {
+            self.recall_held_reads(host, |_| true);
+        }
+    }
+
+    #[inline]
+    fn send_held_replies(&mut self, host: &mut dyn Host, Buffers { reads, bytes }: &Buffers) {
+        self.counters.reads += reads.len() as u64;
+        prefetch_start(&reads[..], PREFETCHED_BATCH_BYTES);
+        prefetch_start(&bytes[..], PREFETCHED_BATCH_BYTES);
+        for HeldRead { header, .. } in reads {
+            self.replicator.prefetch_replica(header.partition, false);
+            if let Destination::Reserved(index) = header.origin.destination {
+                self.waiting.prefetch_sequence(header);
+                self.clients
+                    .get_connection(header.origin.connection)
+                    .inspect(|connection| connection.output.prefetch_reservation(index));
+            }
+        }
+        for read @ HeldRead { header, .. } in reads {
+            self.replicator.record_read(header.partition, header.ready_at);
+            self.waiting.remove_held_read(header, self.now);
+            let connection = release_reply_memory(&mut self.clients, read);
+            match (header.origin.destination, connection) {
+                (Destination::Reserved(index), Some(connection)) if read.reply_range.is_empty() => {
+                    connection.output.confirm_reservation(index);
+                    self.monitor.finish_request(header.origin);
+                }
+                _ => self.send_reply(host, header.origin, Version::NONE, &bytes[read.reply_range.clone()]),
+            }
+            if self.is_slow_request(header) {
+                read.visit_request(bytes, |request| self.log_answered_request(request));
+            }
         }
     }
 
@@ -250,7 +307,7 @@ impl Server {
         for Batch { buffers: Buffers { reads, bytes }, .. } in recalled.iter().rev() {
             for read in reads.iter().rev() {
                 host.count_event("server_held_read_recalled");
-                self.release_reply_memory(read);
+                release_reply_memory(&mut self.clients, read);
                 read.visit_request(bytes, |request| self.park_recalled_read(request));
             }
         }

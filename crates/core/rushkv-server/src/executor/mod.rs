@@ -2,6 +2,7 @@
 
 pub(crate) mod backup_reads;
 pub(crate) mod blocking;
+mod box_pool;
 pub(crate) mod broadcasts;
 pub(crate) mod commits;
 mod doubtful_time;

@@ -6,7 +6,7 @@ use rushkv_commands::{Command, RequestBody, SharedBuffer, Watch, resolve_command
 use rushkv_replication::{Arrival, SizeClass};
 use rushkv_resp::limits::{LimitError, MAX_REQUEST_BYTES, check_limit};
 use rushkv_resp::native::{Batch, Envelope, ReadMode, Tag};
-use rushkv_resp::{Protocol, split_arguments};
+use rushkv_resp::{Protocol, peek_request, split_arguments};
 pub(crate) use rushkv_session::{merge_slots, visit_commands};
 use rushkv_store::Ticket;
 use rushkv_types::driver::ConnectionId;
@@ -205,6 +205,8 @@ impl<'a> Request<'a> {
 
 /// The writes of all connections with this much parked memory have equal priority.
 const BULK_BACKLOG_BYTES: usize = 512 << 10;
+/// See [`ParkedRequest::is_reusable`].
+const MAX_REUSED_BYTES: usize = 512;
 
 /// A copy of a request that waits.
 pub(crate) struct ParkedRequest {
@@ -239,11 +241,18 @@ pub(crate) struct ParkedRequest {
 }
 
 impl ParkedRequest {
-    pub(crate) fn new(request: &Request<'_>) -> Self {
+    /// Copies `request`, into the buffer of `former` if there is one.
+    #[inline]
+    pub(crate) fn new(request: &Request<'_>, former: Option<&mut Self>) -> Self {
         let shared_frames = request
             .buffer
             .and_then(|buffer| Some(Box::new((buffer.clone(), buffer.find_range(request.frames)?))));
-        let bytes = [request.watches, if shared_frames.is_some() { &[] } else { request.frames }].concat();
+        let frames = if shared_frames.is_some() { &[] } else { request.frames };
+        let mut bytes = former.map(|former| std::mem::take(&mut former.bytes)).unwrap_or_default();
+        bytes.clear();
+        bytes.reserve_exact(request.watches.len() + frames.len());
+        bytes.extend_from_slice(request.watches);
+        bytes.extend_from_slice(frames);
         Self {
             header: request.header,
             held_since: request.header.received_at,
@@ -262,6 +271,20 @@ impl ParkedRequest {
             shared_frames,
             resolved_frame: None,
         }
+    }
+
+    /// Returns whether the request owns so little memory that a later one may reuse it without a charge.
+    #[inline]
+    pub(crate) fn is_reusable(&self) -> bool {
+        self.bytes.capacity() <= MAX_REUSED_BYTES
+            && self.shared_frames.is_none()
+            && self.resolved_frame.is_none()
+    }
+
+    /// Returns the first argument of the first command, which is usually its key.
+    #[inline]
+    pub(crate) fn peek_key(&self) -> Option<&[u8]> {
+        peek_request(&self.bytes[self.watch_bytes..]).map(|([_, key], _)| key)
     }
 
     /// Excludes `duration` from the hold timeout, and from the age that makes a write late.

@@ -26,13 +26,7 @@ impl Server {
     /// Returns the reason to wait for a write whose execution has met a future deadline while the time was unconfirmed.
     pub(crate) fn confirm_time(&mut self, host: &mut dyn Host, header: &RequestHeader) -> Option<Wait> {
         host.count_event("server_deadline_awaits_round_trip");
-        let wait = self.await_round_trip(header).expect("a required follower has not answered");
-        // After a load, the write follows later arrivals in its queue, and `request_round_trips` considers only the last.
-        if let Wait::RoundTrip(group) = wait {
-            let now = self.replicator.get_arrival(self.now);
-            self.replicator.request_round_trip(group, now);
-        }
-        Some(wait)
+        Some(self.await_round_trip(header).expect("a required follower has not answered"))
     }
 
     /// Returns the reason to wait unless the backups have confirmed the time since the arrival of the request of `header`.

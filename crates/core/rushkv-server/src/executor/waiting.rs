@@ -20,12 +20,13 @@ use rushkv_resp::limits::MAX_VALUE_BYTES;
 use rushkv_resp::native::{DeclineReason, ReadMode};
 use rushkv_store::{KeyPage, Ticket};
 use rushkv_types::driver::{ConnectionId, Host};
-use rushkv_types::{Duration, Instant, PartitionId, Slot, Version};
+use rushkv_types::{Duration, Instant, PartitionId, Slot, Version, prefetch_value};
 
 use crate::admission::long_requests::{NATIVE_QUEUE_TIMEOUT, ScriptRefusals};
 use crate::compat::late_writes::MIN_FREEZE_DURATION;
 use crate::executor::backup_reads::NATIVE_READ_TIMEOUT;
 use crate::executor::blocking::BlockedRequests;
+use crate::executor::box_pool::BoxPool;
 use crate::executor::request::{Destination, Operation, Origin, ParkedRequest, Request, RequestHeader};
 use crate::frontend::clients::LARGE_TRANSFER_BYTES;
 use crate::frontend::connection::Barrier;
@@ -33,6 +34,8 @@ use crate::{HashMap, Server, ServerSettings, create_hash_map};
 
 /// Reads that wait less than this for a confirmation get backpressure, like the reads of a working primary.
 pub(crate) const STALL_TIMEOUT: Duration = Duration::from_millis(50);
+/// The capacity for followers that a free [`Sequence`] keeps.
+const RETAINED_FOLLOWER_COUNT: usize = 8;
 
 /// Why a request cannot execute.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -114,7 +117,7 @@ struct Sequence {
     /// The destination of the parked head, if that is a write.
     head_write: Option<Destination>,
     /// The requests that wait for the parked head or the held reads, in order.
-    followers: VecDeque<ParkedRequest>,
+    followers: VecDeque<Box<ParkedRequest>>,
     following_write_count: usize,
     /// The arrival of the latest reply to a request that another server has executed. It precedes all parked requests of its slot.
     remote_reply_at: Arrival,
@@ -122,9 +125,9 @@ struct Sequence {
 
 impl Sequence {
     /// Removes the first follower and makes it the head, unless it waits for held reads.
-    fn take_successor(&mut self) -> Option<ParkedRequest> {
+    fn take_successor(&mut self) -> Option<Box<ParkedRequest>> {
         let successor = self.followers.pop_front_if(|_| self.held_count == 0);
-        self.set_head(successor.as_ref());
+        self.set_head(successor.as_deref());
         self.following_write_count -= usize::from(successor.as_ref().is_some_and(|next| next.is_write));
         successor
     }
@@ -146,9 +149,24 @@ impl Sequence {
     }
 }
 
+/// The sequences that are in use. Most last for one request, so a new one takes the latest free entry of `slab`, which is still in the
+/// processor's cache.
+struct Sequences {
+    indexes: HashMap<(ConnectionId, PartitionId), usize>,
+    slab: Vec<Sequence>,
+    free_indexes: Vec<usize>,
+}
+
+impl Sequences {
+    #[inline]
+    fn find_sequence(&self, connection: ConnectionId, partition: PartitionId) -> Option<&Sequence> {
+        self.indexes.get(&(connection, partition)).map(|&index| &self.slab[index])
+    }
+}
+
 #[derive(Default)]
 struct WaitQueue {
-    requests: VecDeque<ParkedRequest>,
+    requests: VecDeque<Box<ParkedRequest>>,
     is_woken: bool,
 }
 
@@ -161,11 +179,12 @@ pub(crate) struct WaitingRequests {
     /// The same for [`Wait::WriteCapacity`], by the order of the first request. Partitions compete for the capacity
     /// of the engine, and in any fixed order the last ones would starve.
     woken_writes: BTreeSet<(Instant, Wait)>,
-    loading: HashMap<Ticket, ParkedRequest>,
+    loading: HashMap<Ticket, Box<ParkedRequest>>,
     /// Requests that wait only for turn budget.
-    pub runnable: VecDeque<ParkedRequest>,
+    pub runnable: VecDeque<Box<ParkedRequest>>,
     pub blocked: BlockedRequests,
-    sequences: HashMap<(ConnectionId, PartitionId), Sequence>,
+    sequences: Sequences,
+    pool: BoxPool<ParkedRequest>,
     script_refusals: ScriptRefusals,
     request_count: usize,
 }
@@ -190,7 +209,12 @@ impl WaitingRequests {
             loading: create_hash_map(seed),
             runnable: VecDeque::new(),
             blocked: BlockedRequests::default(),
-            sequences: create_hash_map(seed),
+            sequences: Sequences {
+                indexes: create_hash_map(seed),
+                slab: Vec::new(),
+                free_indexes: Vec::new(),
+            },
+            pool: BoxPool::default(),
             script_refusals: ScriptRefusals::default(),
             request_count: 0,
         }
@@ -235,7 +259,7 @@ impl WaitingRequests {
     #[inline]
     pub(crate) fn get_predecessors(&self, origin: Origin, partition: PartitionId) -> Predecessors {
         let sequence =
-            origin.is_ordered().then(|| self.sequences.get(&(origin.connection, partition))).flatten();
+            origin.is_ordered().then(|| self.sequences.find_sequence(origin.connection, partition)).flatten();
         sequence.map_or_else(Predecessors::default, |sequence| Predecessors {
             is_any_parked: sequence.is_any_parked(),
             held_group: sequence.held_group.filter(|_| sequence.held_count > 0),
@@ -254,7 +278,7 @@ impl WaitingRequests {
     #[inline]
     fn follow_remote_replies(&self, header: &mut RequestHeader) {
         if header.origin.is_ordered()
-            && let Some(sequence) = self.sequences.get(&(header.origin.connection, header.partition))
+            && let Some(sequence) = self.sequences.find_sequence(header.origin.connection, header.partition)
             && sequence.remote_reply_at.round >= header.ready_at.round
             && sequence.remote_reply_at.time >= header.ready_at.time
         {
@@ -277,6 +301,14 @@ impl WaitingRequests {
         self.update_sequence(header.origin, header.partition, |sequence| {
             (sequence.held_count, sequence.held_group) = (sequence.held_count + 1, Some(group))
         });
+    }
+
+    #[inline]
+    pub(crate) fn prefetch_sequence(&self, header: &RequestHeader) {
+        self.sequences
+            .find_sequence(header.origin.connection, header.partition)
+            .into_iter()
+            .for_each(prefetch_value);
     }
 
     /// Forgets a held read at `now`. After the last one, the next request of its sequence runs.
@@ -380,7 +412,7 @@ impl WaitingRequests {
     pub(crate) fn has_held_pipeline(&self, partition: PartitionId) -> bool {
         let waits = [Wait::Route(partition), Wait::Confirmation(partition), Wait::Forwarding(partition)];
         let queued = waits.iter().filter_map(|wait| self.queues.get(wait)).flat_map(|queue| &queue.requests);
-        queued.chain(&self.runnable).any(|ParkedRequest { header, .. }| {
+        queued.chain(&self.runnable).map(Box::as_ref).any(|ParkedRequest { header, .. }| {
             header.partition == partition
                 && header.origin.pipeline_position.is_some()
                 && header.origin.read_mode == ReadMode::Primary
@@ -422,7 +454,7 @@ impl WaitingRequests {
     /// Returns whether a request for the cache of `partition` that arrived by `time` waits for the store or for
     /// turn budget.
     pub(crate) fn has_active_request(&self, partition: PartitionId, time: Instant) -> bool {
-        self.runnable.iter().chain(self.loading.values()).any(
+        self.runnable.iter().chain(self.loading.values()).map(Box::as_ref).any(
             |ParkedRequest { header, held_since, .. }| {
                 header.partition == partition
                     && *held_since <= time
@@ -440,13 +472,13 @@ impl WaitingRequests {
     ) -> Option<&ParkedRequest> {
         let wait = Wait::LongQueue(partition);
         let requests = &mut self.queues.get_mut(&wait).expect("the partition has a queue").requests;
-        let mut request = requests.remove(requests.iter().position(is_allowed)?)?;
+        let mut request = requests.remove(requests.iter().position(|request| is_allowed(request))?)?;
         if requests.is_empty() {
             self.queues.remove(&wait);
         }
         (request.header.has_passed_long_queue, request.held_since, request.progressed_at) = (true, now, now);
         self.runnable.push_front(request);
-        self.runnable.front()
+        self.runnable.front().map(Box::as_ref)
     }
 
     #[inline]
@@ -502,18 +534,25 @@ impl WaitingRequests {
         update: impl FnOnce(&mut Sequence),
     ) {
         if origin.is_ordered() {
-            let mut entry = match self.sequences.entry((origin.connection, partition)) {
+            let Sequences { indexes, slab, free_indexes } = &mut self.sequences;
+            let entry = match indexes.entry((origin.connection, partition)) {
                 Entry::Occupied(entry) => entry,
-                Entry::Vacant(entry) => entry.insert_entry(Sequence::default()),
+                Entry::Vacant(entry) => entry.insert_entry(free_indexes.pop().unwrap_or_else(|| {
+                    slab.push(Sequence::default());
+                    slab.len() - 1
+                })),
             };
-            update(entry.get_mut());
-            if entry.get().uncommitted_count + entry.get().held_count == 0 && !entry.get().is_any_parked() {
-                entry.remove();
+            let sequence = &mut slab[*entry.get()];
+            update(sequence);
+            if sequence.uncommitted_count + sequence.held_count == 0 && !sequence.is_any_parked() {
+                sequence.remote_reply_at = Arrival::default();
+                sequence.followers.shrink_to(RETAINED_FOLLOWER_COUNT);
+                free_indexes.push(entry.remove());
             }
         }
     }
 
-    pub(crate) fn enqueue_request(&mut self, wait: Wait, mut request: ParkedRequest) {
+    pub(crate) fn enqueue_request(&mut self, wait: Wait, mut request: Box<ParkedRequest>) {
         match wait {
             Wait::Load(ticket) => {
                 request.header.ticket = Some(ticket);
@@ -539,12 +578,22 @@ impl WaitingRequests {
                 });
                 requests.insert(index, request);
             }
+            // The round trip of a request that has waited for its predecessor or a load has started before that of later arrivals.
+            Wait::RoundTrip(_) => {
+                let (requests, time) =
+                    (&mut self.queues.entry(wait).or_default().requests, request.header.ready_at.time);
+                let is_earlier = |other: &ParkedRequest| other.header.ready_at.time <= time;
+                match requests.back().is_none_or(|last| is_earlier(last)) {
+                    true => requests.push_back(request),
+                    false => requests.insert(requests.partition_point(|other| is_earlier(other)), request),
+                }
+            }
             _ => self.queues.entry(wait).or_default().requests.push_back(request),
         }
     }
 
     /// Removes the next request to retry, with the reason for which it waited if it came from a queue.
-    fn pop_woken_request(&mut self) -> Option<(ParkedRequest, Option<Wait>)> {
+    fn pop_woken_request(&mut self) -> Option<(Box<ParkedRequest>, Option<Wait>)> {
         if let Some(request) = self.runnable.pop_front() {
             return Some((request, None));
         }
@@ -561,7 +610,7 @@ impl WaitingRequests {
     }
 
     /// Puts back the first request of a queue whose reason persists. The rest of the queue stays untried.
-    fn restore_first_request(&mut self, wait: Wait, request: ParkedRequest) {
+    fn restore_first_request(&mut self, wait: Wait, request: Box<ParkedRequest>) {
         let queue = self.queues.entry(wait).or_default();
         queue.requests.push_front(request);
         queue.is_woken = false;
@@ -588,7 +637,7 @@ impl Server {
         let (origin, partition, limits) =
             (request.header.origin, request.header.partition, self.clients.limits);
         let Some(connection) = self.clients.modify_connection(origin.connection) else { return };
-        let mut parked = ParkedRequest::new(request);
+        let mut parked = self.waiting.pool.create_box(|former| ParkedRequest::new(request, former));
         if let Err(error) = parked.check_index_size() {
             return self.send_error(host, origin, format!("ERR {error}"));
         }
@@ -650,7 +699,7 @@ impl Server {
 
     /// Parks a held read whose reply has been discarded, ahead of all other requests. Call it for the latest read first.
     pub(crate) fn park_recalled_read(&mut self, request @ Request { header, .. }: &Request<'_>) {
-        let parked = ParkedRequest::new(request);
+        let parked = self.waiting.pool.create_box(|former| ParkedRequest::new(request, former));
         if let Some(connection) = self.clients.modify_connection(header.origin.connection) {
             connection.parked_count += 1;
             connection.parked_bytes += parked.get_memory_bytes();
@@ -714,7 +763,7 @@ impl Server {
     fn resume_request(
         &mut self,
         host: &mut dyn Host,
-        mut request: ParkedRequest,
+        mut request: Box<ParkedRequest>,
         previous_wait: Option<Wait>,
     ) {
         self.exclude_ready_time(&mut request);
@@ -774,7 +823,7 @@ impl Server {
         match wait {
             None => {
                 request.restarts_successor = is_unlimited;
-                self.release_request(&request)
+                self.recycle_request(request)
             }
             Some(wait)
                 if !matches!(wait, Wait::Output(_) | Wait::Keys)
@@ -806,6 +855,15 @@ impl Server {
             request.reduce_age(self.now - ready_since);
         }
         request.ready_since = Some(self.now);
+    }
+
+    /// Like [`Self::release_request`], and keeps the memory of `request` for a later one.
+    #[inline]
+    fn recycle_request(&mut self, request: Box<ParkedRequest>) {
+        self.release_request(&request);
+        if request.is_reusable() {
+            self.waiting.pool.recycle_box(request);
+        }
     }
 
     /// Forgets a parked request that has executed or been answered, and lets its successor run.
@@ -890,9 +948,10 @@ impl Server {
                     || is_unordered && is_expired(wait, request)
                     || has_reply_timeout && is_overdue(request)
             };
-            if requests.iter().any(is_ended) {
+            if requests.iter().any(|request| is_ended(request)) {
                 let ended: VecDeque<_>;
-                (ended, *requests) = std::mem::take(requests).into_iter().partition(is_ended);
+                (ended, *requests) =
+                    std::mem::take(requests).into_iter().partition(|request| is_ended(request));
                 removed.extend(ended.into_iter().map(|request| (wait, request)));
             }
             // A client that reads slowly gets its replies late, not errors.
@@ -920,7 +979,7 @@ mod tests {
     use super::*;
     use crate::executor::request::RequestHeader;
 
-    fn create_request(arrival: u64) -> ParkedRequest {
+    fn create_request(arrival: u64) -> Box<ParkedRequest> {
         let header = RequestHeader {
             origin: Origin::new_ordered(Default::default()),
             operation: Operation::Clear,
@@ -938,7 +997,7 @@ mod tests {
             has_precedence: false,
         };
         let request = Request { header, watches: &[], frames: &[], commands: &[], buffer: None };
-        ParkedRequest::new(&request)
+        Box::new(ParkedRequest::new(&request, None))
     }
 
     #[test]
@@ -956,6 +1015,21 @@ mod tests {
         (head.is_write, head.header.origin.destination) = (true, Destination::Reserved(5));
         sequence.set_head(Some(&head));
         assert_eq!([4, 5].map(|index| sequence.has_write_after(Destination::Reserved(index))), [true, false]);
+    }
+
+    #[test]
+    fn reused_sequence_has_no_state_of_its_former_connection() {
+        let (mut waiting, partition) = (WaitingRequests::new(1), PartitionId::FIRST);
+        let [first, second] = [1, 2].map(Origin::new_ordered);
+        waiting.add_uncommitted_reply(first, partition);
+        waiting.record_remote_reply(first, partition, Arrival { time: Instant(9), round: 9 });
+        waiting.remove_uncommitted_reply(first, partition);
+        waiting.add_uncommitted_reply(second, partition);
+        assert_eq!(waiting.sequences.slab.len(), 1);
+        assert!(!waiting.get_predecessors(first, partition).is_any_uncommitted);
+        let mut header = RequestHeader { origin: second, ..create_request(1).header };
+        waiting.follow_remote_replies(&mut header);
+        assert_eq!(header.ready_at.time, Instant::ZERO);
     }
 
     #[test]

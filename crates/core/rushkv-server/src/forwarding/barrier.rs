@@ -142,15 +142,17 @@ impl Server {
 
     /// Returns whether the RESP request of `header` may execute. If not, a flush will wake it.
     pub(super) fn pass_barrier(&mut self, header: &RequestHeader) -> bool {
-        let is_primary = self.is_map_primary(header.partition);
-        let barrier = self.forwarding.barriers.barriers.get_mut(&header.partition).filter(|_| is_primary);
-        let Some(barrier) = barrier else { return true };
+        let Some(barrier) = self.forwarding.barriers.barriers.get(&header.partition) else { return true };
         let entry = (header.slot, header.origin.connection);
         let slot_deadline = barrier.slot_deadlines.get(&header.slot).copied().unwrap_or_default();
-        if self.now >= slot_deadline.max(barrier.partition_deadline) || barrier.passed_slots.contains(&entry)
+        if self.now >= slot_deadline.max(barrier.partition_deadline)
+            || barrier.passed_slots.contains(&entry)
+            || !self.is_map_primary(header.partition)
         {
             return true;
         }
+        let barrier =
+            self.forwarding.barriers.barriers.get_mut(&header.partition).expect("it was just found");
         if barrier.flushed_at.is_some_and(|time| time >= header.received_at) {
             if barrier.passed_slots.len() == MAX_PASSED_COUNT {
                 barrier.passed_slots.clear();

@@ -5,6 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use rushkv_session::ReplyMode;
+use rushkv_types::prefetch_value;
 use smallvec::SmallVec;
 
 /// An encoded reply. The replies of most writes need no allocation.
@@ -13,18 +14,21 @@ pub(crate) type ReplyBytes = SmallVec<[u8; 24]>;
 /// Identifies a reserved position in a [`ReplyQueue`].
 pub(crate) type ReplyIndex = u64;
 
-/// The size up to which a reply that precedes its turn shares [`EarlyReplies::bytes`].
-const MAX_SHARED_REPLY_BYTES: usize = 4 << 10;
+/// The size up to which a reply that precedes its turn shares a ring buffer.
+pub(crate) const MAX_SHARED_REPLY_BYTES: usize = 4 << 10;
+/// A ring buffer cycles through its whole capacity. Above this size, one that is mostly empty evicts other data from the processor's cache.
+const MAX_SPARSE_RING_BYTES: usize = 64 << 10;
 
 /// A reply that is ready while an earlier reservation is not.
 enum EarlyReply {
+    /// The reply is empty, or has become a part of [`Reservation::trailing_bytes`].
+    Empty,
     /// A range of all bytes that [`EarlyReplies`] has ever stored.
     Shared(Range<usize>),
     Separate(Box<[u8]>),
 }
 
-/// A ring buffer for small early replies, in the order of their completion. Most reads of a pipeline are confirmed before an
-/// earlier write commits, and an allocation for each would miss the processor's cache.
+/// A ring buffer for small early replies, in the order of their completion. An allocation for each would miss the processor's cache.
 #[derive(Default)]
 struct EarlyReplies {
     bytes: VecDeque<u8>,
@@ -37,6 +41,9 @@ struct EarlyReplies {
 impl EarlyReplies {
     #[inline]
     fn store_reply(&mut self, index: ReplyIndex, reply: &[u8]) -> EarlyReply {
+        if reply.is_empty() {
+            return EarlyReply::Empty;
+        }
         if reply.len() > MAX_SHARED_REPLY_BYTES {
             self.separate_bytes += reply.len();
             return EarlyReply::Separate(reply.into());
@@ -50,6 +57,7 @@ impl EarlyReplies {
     #[inline]
     fn move_reply(&mut self, reply: EarlyReply, output: &mut Vec<u8>) {
         match reply {
+            EarlyReply::Empty => {}
             EarlyReply::Shared(Range { start, end }) => {
                 append_range(output, &self.bytes, start - self.removed_bytes..end - self.removed_bytes)
             }
@@ -87,8 +95,18 @@ fn append_range(output: &mut Vec<u8>, ring: &VecDeque<u8>, Range { start, end }:
     }
 }
 
+/// Halves the capacity of `ring` if a backlog has left it mostly empty.
+#[inline]
+fn shrink_sparse_ring<T>(ring: &mut VecDeque<T>) {
+    if ring.capacity() * size_of::<T>() > MAX_SPARSE_RING_BYTES && ring.len() < ring.capacity() / 8 {
+        ring.shrink_to(ring.capacity() / 2);
+    }
+}
+
 struct Reservation {
     reply: Option<EarlyReply>,
+    /// The size of the reply of [`ReplyQueue::reserve_unconfirmed_reply`] until its confirmation. It precedes the trailing replies.
+    unconfirmed_bytes: usize,
     /// The size of the ready replies between this reservation and the next one.
     trailing_bytes: usize,
 }
@@ -115,7 +133,7 @@ pub(crate) struct ReplyQueue {
     pub has_unacknowledged_pop: bool,
     reservations: VecDeque<Reservation>,
     first_index: ReplyIndex,
-    /// The concatenated trailing replies of all reservations.
+    /// The concatenated unconfirmed and trailing replies of all reservations.
     trailing: VecDeque<u8>,
     early_replies: EarlyReplies,
     /// The size of the replies of `reservations`.
@@ -128,9 +146,12 @@ impl ReplyQueue {
     /// Returns what [`Self::reply_mode`] leaves of `reply`. `is_oldest` states that no unanswered request precedes it.
     #[inline]
     fn filter_reply<'a>(&mut self, reply: &'a [u8], is_oldest: bool) -> &'a [u8] {
-        let is_sent =
-            if is_oldest { self.reply_mode.admit_reply() } else { self.reply_mode != ReplyMode::Off };
-        if is_sent { reply } else { &[] }
+        if self.admit_reply(is_oldest) { reply } else { &[] }
+    }
+
+    #[inline]
+    fn admit_reply(&mut self, is_oldest: bool) -> bool {
+        if is_oldest { self.reply_mode.admit_reply() } else { self.reply_mode != ReplyMode::Off }
     }
 
     /// Appends `reply` after all earlier replies and reservations.
@@ -149,13 +170,46 @@ impl ReplyQueue {
     /// Reserves the next position for a reply that is not ready.
     #[inline]
     pub(crate) fn reserve_reply(&mut self) -> ReplyIndex {
-        self.reservations.push_back(Reservation { reply: None, trailing_bytes: 0 });
+        self.reservations.push_back(Reservation { reply: None, unconfirmed_bytes: 0, trailing_bytes: 0 });
         self.first_index + self.reservations.len() as u64 - 1
+    }
+
+    /// Reserves the next position, and stores `reply` there. [`Self::confirm_reservation`] sends it, and [`Self::fill_reservation`]
+    /// replaces it. Most reads of a pipeline are confirmed before an earlier write commits, and this saves them a copy.
+    #[inline]
+    pub(crate) fn reserve_unconfirmed_reply(&mut self, reply: &[u8]) -> ReplyIndex {
+        self.trailing.extend(reply);
+        self.reservations.push_back(Reservation {
+            reply: None,
+            unconfirmed_bytes: reply.len(),
+            trailing_bytes: 0,
+        });
+        self.first_index + self.reservations.len() as u64 - 1
+    }
+
+    #[inline]
+    pub(crate) fn prefetch_reservation(&self, index: ReplyIndex) {
+        prefetch_value(&self.reservations[(index - self.first_index) as usize]);
+    }
+
+    /// Like [`Self::fill_reservation`], with the reply that [`Self::reserve_unconfirmed_reply`] has stored at `index`.
+    #[inline]
+    pub(crate) fn confirm_reservation(&mut self, index: ReplyIndex) {
+        if self.admit_reply(self.is_first_reservation(index)) {
+            let reservation = &mut self.reservations[(index - self.first_index) as usize];
+            reservation.trailing_bytes += std::mem::take(&mut reservation.unconfirmed_bytes);
+        }
+        self.complete_reservation(index, &[]);
     }
 
     /// Fills the reservation `index`, and releases the replies that waited only for it.
     pub(crate) fn fill_reservation(&mut self, index: ReplyIndex, reply: &[u8]) {
         let reply = self.filter_reply(reply, self.is_first_reservation(index));
+        self.complete_reservation(index, reply);
+    }
+
+    #[inline]
+    fn complete_reservation(&mut self, index: ReplyIndex, reply: &[u8]) {
         let reservation = &mut self.reservations[(index - self.first_index) as usize];
         assert!(reservation.reply.is_none(), "reply {index} was sent twice");
         if index != self.first_index {
@@ -164,24 +218,29 @@ impl ReplyQueue {
             return;
         }
         self.sendable.extend_from_slice(reply);
-        self.release_first_reservation();
-        while let Some(reply) = self.reservations.front_mut().and_then(|first| first.reply.take()) {
-            let former_length = self.sendable.len();
-            self.early_replies.move_reply(reply, &mut self.sendable);
-            self.filled_bytes -= self.sendable.len() - former_length;
-            self.release_first_reservation();
-        }
-        self.early_replies.remove_replies(self.first_index);
+        reservation.reply = Some(EarlyReply::Empty);
+        self.release_reservations();
     }
 
-    #[inline]
-    fn release_first_reservation(&mut self) {
-        let Reservation { trailing_bytes, .. } = self.reservations.pop_front().expect("a reservation exists");
-        self.first_index += 1;
-        if trailing_bytes > 0 {
-            append_range(&mut self.sendable, &self.trailing, 0..trailing_bytes);
-            self.trailing.drain(..trailing_bytes);
+    /// Makes the leading reservations that have their replies sendable. Adjacent replies in `trailing` need one copy.
+    fn release_reservations(&mut self) {
+        let mut range = 0..0;
+        while let Some(Reservation { reply: Some(reply), unconfirmed_bytes, trailing_bytes }) =
+            self.reservations.pop_front_if(|first| first.reply.is_some())
+        {
+            self.first_index += 1;
+            if unconfirmed_bytes > 0 || !matches!(reply, EarlyReply::Empty) {
+                let start = range.end + unconfirmed_bytes;
+                append_range(&mut self.sendable, &self.trailing, std::mem::replace(&mut range, start..start));
+                let former_length = self.sendable.len();
+                self.early_replies.move_reply(reply, &mut self.sendable);
+                self.filled_bytes -= self.sendable.len() - former_length;
+            }
+            range.end += trailing_bytes;
         }
+        append_range(&mut self.sendable, &self.trailing, range.clone());
+        self.trailing.drain(..range.end);
+        self.early_replies.remove_replies(self.first_index);
     }
 
     /// Returns the buffer for output that needs no ordering.
@@ -258,11 +317,14 @@ impl ReplyQueue {
         (index < self.first_index).then(|| self.sent_offset + self.get_sendable_bytes() as u64)
     }
 
-    /// Frees the ordering state if it is empty and larger than `retained_bytes`.
+    /// Frees the ordering state if it is empty and larger than `retained_bytes`, and otherwise a part of its unused capacity.
     pub(crate) fn shrink_reservations(&mut self, retained_bytes: usize) {
         if self.reservations.is_empty() && self.get_reservation_capacity() > retained_bytes {
             (self.reservations, self.trailing, self.early_replies) = Default::default();
         }
+        shrink_sparse_ring(&mut self.reservations);
+        shrink_sparse_ring(&mut self.trailing);
+        shrink_sparse_ring(&mut self.early_replies.bytes);
     }
 
     #[inline]
@@ -275,7 +337,7 @@ impl ReplyQueue {
         index == self.first_index
     }
 
-    /// Returns the size of the ready replies that wait for an earlier reservation.
+    /// Returns the size of the replies that wait for an earlier reservation, or for [`Self::confirm_reservation`].
     #[inline]
     pub(crate) fn get_delayed_bytes(&self) -> usize {
         self.trailing.len() + self.filled_bytes
@@ -300,6 +362,17 @@ mod tests {
     use super::*;
 
     #[test]
+    fn reply_mode_discards_unconfirmed_replies() {
+        for (reply_mode, expected) in [(ReplyMode::On, "ab"), (ReplyMode::Skip, "b"), (ReplyMode::Off, "")] {
+            let mut queue = ReplyQueue { reply_mode, ..ReplyQueue::default() };
+            let indexes = [b"a", b"b"].map(|reply| queue.reserve_unconfirmed_reply(reply));
+            assert_eq!(queue.get_sendable_bytes(), 0);
+            indexes.into_iter().rev().for_each(|index| queue.confirm_reservation(index));
+            assert_eq!((queue.get_sendable(), queue.get_delayed_bytes()), (expected.as_bytes(), 0));
+        }
+    }
+
+    #[test]
     fn replies_leave_in_request_order_for_any_completion_order() {
         for seed in 0..200 {
             let mut random = Random::new(seed);
@@ -311,7 +384,11 @@ mod tests {
                 let reply = vec![request_index as u8; random.draw_between(1, max_length) as usize];
                 expected.extend_from_slice(&reply);
                 match random.draw_chance(1, 3) {
-                    true => reserved.push((queue.reserve_reply(), reply)),
+                    true => reserved.push(match random.draw_below(3) {
+                        0 => (queue.reserve_reply(), Some(reply)),
+                        1 => (queue.reserve_unconfirmed_reply(b"replaced"), Some(reply)),
+                        _ => (queue.reserve_unconfirmed_reply(&reply), None),
+                    }),
                     false if reserved.is_empty() && random.draw_chance(1, 4) => queue.adopt_reply(reply),
                     false if reserved.is_empty() && random.draw_chance(1, 4) => {
                         queue.share_reply(Arc::new(reply))
@@ -321,7 +398,11 @@ mod tests {
                 while !reserved.is_empty() && (request_index == 299 || random.draw_chance(1, 4)) {
                     let (index, reply) =
                         reserved.swap_remove(random.draw_below(reserved.len() as u64) as usize);
-                    queue.fill_reservation(index, &reply);
+                    match reply {
+                        Some(reply) => queue.fill_reservation(index, &reply),
+                        None => queue.confirm_reservation(index),
+                    }
+                    queue.shrink_reservations(0);
                 }
                 let byte_count = random.draw_below(queue.get_sendable().len() as u64 + 1) as usize;
                 sent.extend_from_slice(&queue.get_sendable()[..byte_count]);

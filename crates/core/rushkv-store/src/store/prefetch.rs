@@ -9,6 +9,8 @@ use smallvec::SmallVec;
 
 use super::Store;
 use crate::cache::KeyHash;
+use crate::chunk::Chunk;
+use crate::elements::Elements;
 use crate::partition::{Partition, PendingWrite};
 
 /// The number of keys up to which [`Store::prefetch_objects`] does not allocate.
@@ -19,12 +21,14 @@ const MAX_PREFETCH_BYTES: usize = 512;
 type Batch<T> = SmallVec<[T; PREFETCH_KEYS]>;
 
 impl Store {
-    /// Prefetches the cached objects of `keys`. It changes no state.
-    pub fn prefetch_objects<'a>(&self, keys: impl Iterator<Item = (PartitionId, Key<'a>)>) {
-        let partitions = self.prefetch_partitions(keys);
-        let hashes: Batch<_> =
-            partitions.iter().map(|&(partition, key)| (partition, partition.cache.hash_key(key))).collect();
-        prefetch_hashes(&hashes, false);
+    /// Prefetches the cached objects of `keys`, each with whether its request is a write. It changes no state.
+    pub fn prefetch_objects<'a>(&self, keys: impl Iterator<Item = (PartitionId, Key<'a>, bool)>) {
+        let partitions = self.prefetch_partitions(keys.map(|(id, key, is_write)| (id, (key, is_write))));
+        let hashes: Batch<_> = partitions
+            .iter()
+            .map(|&(partition, (key, is_write))| (partition, partition.cache.hash_key(key), is_write))
+            .collect();
+        prefetch_hashes(&hashes);
     }
 
     /// Prefetches what [`Self::commit_version`] needs for each of `commits`, up to [`PREFETCH_KEYS`] writes. It
@@ -63,31 +67,56 @@ pub(crate) fn prefetch_writes<'a>(writes: impl Iterator<Item = (&'a Partition, &
     let mut hashes = SmallVec::<[_; 2 * PREFETCH_KEYS]>::new();
     for (partition, write) in writes.take(PREFETCH_KEYS) {
         prefetch_start(&write.payload[..], MAX_PREFETCH_BYTES);
-        write.key_hashes.iter().flatten().for_each(|&hash| hashes.push((partition, hash)));
+        write.key_hashes.iter().flatten().for_each(|&hash| hashes.push((partition, hash, true)));
     }
-    hashes.chunks(PREFETCH_KEYS).for_each(|hashes| prefetch_hashes(hashes, true));
+    hashes.chunks(PREFETCH_KEYS).for_each(prefetch_hashes);
 }
 
-fn prefetch_hashes(hashes: &[(&Partition, KeyHash)], is_commit: bool) {
+/// Prefetches the object of each of `hashes`, for a write or a read.
+fn prefetch_hashes(hashes: &[(&Partition, KeyHash, bool)]) {
     let shards: Batch<_> =
-        hashes.iter().map(|&(partition, hash)| (partition.cache.get_shard(hash), hash)).collect();
+        hashes.iter().map(|&(partition, hash, _)| partition.cache.get_shard(hash)).collect();
     // Creating an iterator loads the control bytes of its bucket group.
-    let mut probes: Batch<_> = shards.iter().map(|(shard, hash)| shard.iter_hash(hash.value)).collect();
+    let mut probes: Batch<_> =
+        shards.iter().zip(hashes).map(|(shard, (_, hash, _))| shard.iter_hash(hash.value)).collect();
     let mut objects = Batch::new();
-    for entry in probes.iter_mut().filter_map(Iterator::next) {
-        prefetch_value(entry);
-        objects.push(&entry.1);
+    for (probe, &(.., is_write)) in probes.iter_mut().zip(hashes) {
+        if let Some(entry) = probe.next() {
+            prefetch_value(entry);
+            objects.push((&entry.1, is_write));
+        }
     }
     let mut collections = Batch::new();
-    for object in objects {
+    for (object, is_write) in objects {
         prefetch_start(object.get_bytes(), MAX_PREFETCH_BYTES);
         object.overlay.iter().for_each(|overlay| overlay.prefetch_fields());
         if let Some(elements) = object.elements.as_deref() {
             prefetch_value(elements);
-            collections.push(elements);
+            collections.push((elements, is_write));
         }
     }
-    for chunk in collections.iter().map(|elements| elements.get_last_chunk()) {
-        if is_commit { chunk.prefetch_for_write() } else { chunk.prefetch_end() }
+    prefetch_collections(&collections);
+}
+
+/// Prefetches the last chunk of each of `collections`, for a write or a read.
+fn prefetch_collections(collections: &[(&Elements, bool)]) {
+    let prefetch_chunk =
+        |chunk: &Chunk, is_write| if is_write { chunk.prefetch_for_write() } else { chunk.prefetch_end() };
+    let mut lists = Batch::new();
+    for &(elements, is_write) in collections {
+        match elements.get_later_segments() {
+            None => prefetch_chunk(elements.get_last_chunk(), is_write),
+            Some(segments) => {
+                prefetch_value(segments);
+                // A write of a sorted set also has a member element.
+                if is_write {
+                    elements.get_first_chunk().prefetch_slots();
+                }
+                lists.push((segments, elements, is_write));
+            }
+        }
     }
+    lists.iter().for_each(|(segments, ..)| segments.prefetch_blocks());
+    lists.iter().for_each(|(segments, ..)| segments.prefetch_last_block());
+    lists.iter().for_each(|&(_, elements, is_write)| prefetch_chunk(elements.get_last_chunk(), is_write));
 }
