@@ -69,6 +69,7 @@ Each file records one design decision: the problem, the options with their figur
 - [The cost of a load](cold-reads.md)
 - [Loads without RocksDB's iterators](table-reader.md)
 - [Tables without RocksDB's builder and iterators](table-builder.md)
+- [Large collections on a cold cache](member-filters.md)
 - [Deleting many small hashes exceeded the memory limit](range-deletions.md)
 - [The share of the expiry sweep](expiry-sweep.md)
 - [A reserve of disk space](disk-space.md)
@@ -92,6 +93,7 @@ Each file records one design decision: the problem, the options with their figur
 - [The cost of the fixes from 7235ef7 to 5cd07a2](cost-of-the-later-fixes.md)
 - [Running on separate machines](fleet.md)
 - [Where the time goes](where-the-time-goes.md)
+- [The speed of 0.5.0](speed-of-0.5.0.md)
 - [Executing a read on arrival](held-reads.md)
 - [The hot path of cached operations](cached-hot-path.md)
 - [The cache misses of a cached request](cache-misses.md)

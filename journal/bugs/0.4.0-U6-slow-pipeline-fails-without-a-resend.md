@@ -4,13 +4,12 @@
 
 **Cause.** go-redis repeats a pipeline after 5 s in total, and its name can be disabled. So every connection without a known name got a limit of about 4 s.
 
-**Fix.** go-redis 9 begins each connection with `HELLO`, with any options (read in its source). A connection with neither `HELLO` nor a name now has only the timeout per reply. go-redis 8 sends neither,
-but its default timeout of 3 s was below that limit already. If its timeout is raised, it must now exceed the duration of its pipelines.
+**An attempt that was undone** (ae7d5c4e). go-redis 9 begins each connection with `HELLO`, so a connection with neither that nor a name lost the limit. A reviewer (a model) objected that go-redis 8 sends neither.
+With a timeout of 5 s or more, it would then apply a slow pipeline twice, which is worse than the error.
 
-**Tests.** `slow_pipeline_of_a_client_without_a_name_or_hello_has_no_limit` and `test_pipeline_of_short_scripts_outlasts_the_reply_timeout_of_the_proxy`. The unnamed client of
-`short_pipeline_of_slow_writes_fails_before_go_redis_would_repeat_it` now sends `HELLO 2`, as that library does.
+**Still open.** `test_pipeline_of_short_scripts_outlasts_the_reply_timeout_of_the_proxy` is expected to fail. Libraries with a known name have no such limit.
 
-## The cases that remain
+## Further open cases
 
 Each has the same bytes as a client that would lose an update or apply a write twice.
 

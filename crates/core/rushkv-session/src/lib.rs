@@ -24,7 +24,7 @@ pub use cluster::{ClusterCommand, WaitCommand};
 pub use handshake::{DEFAULT_USER_NAME, Login, NOT_AUTHENTICATED_ERROR, needs_authentication};
 pub use information::{COMMAND_STATISTICS_TITLE, Endpoint, Fields, Information};
 pub use keyspace::{KeyspaceCommand, is_keyspace_command};
-pub use library::{RetryStyle, matches_library, repeats_slow_bulk_load};
+pub use library::{RetryStyle, matches_library, may_repeat_slow_pipeline, repeats_slow_bulk_load};
 pub use memory::{
     AUTHENTICATION_TIMEOUT, ConnectionMemory, MEMORY_WAIT_TIMEOUT, PIPELINE_INPUT_BYTES, Pressure,
     get_max_request_bytes,

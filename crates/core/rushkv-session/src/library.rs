@@ -1,7 +1,5 @@
 //! How the library of a connection repeats requests, by the name that it sends. Any other name, or none, gets the rules of all.
 
-use crate::Session;
-
 /// How a library repeats a pipeline in which a request has got a retryable error.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum RetryStyle {
@@ -45,11 +43,7 @@ pub fn repeats_slow_bulk_load(library_name: &str) -> bool {
     matches_library(library_name, &["go-redis"])
 }
 
-impl<WatchState> Session<WatchState> {
-    /// Returns whether the library may have one timeout for all replies of a pipeline, and then repeat it, as go-redis does. Its name
-    /// can be disabled, but its `HELLO` cannot.
-    pub fn may_repeat_slow_pipeline(&self) -> bool {
-        (self.has_sent_hello || !self.library_name.is_empty())
-            && RetryStyle::from_library_name(&self.library_name) == RetryStyle::Unknown
-    }
+/// Returns whether the library may have one timeout for all replies of a pipeline, and then repeat it, as go-redis does.
+pub fn may_repeat_slow_pipeline(library_name: &str) -> bool {
+    RetryStyle::from_library_name(library_name) == RetryStyle::Unknown
 }

@@ -24,7 +24,6 @@ pub struct Session<WatchState> {
     /// The value of `CLIENT SETINFO LIB-NAME`.
     pub library_name: String,
     pub(crate) library_version: String,
-    pub(crate) has_sent_hello: bool,
     /// Whether the client has sent `READONLY`.
     pub is_read_only: bool,
     /// Present from `WATCH` or `MULTI` until the end of the transaction.
@@ -188,10 +187,7 @@ impl<WatchState: Default> Session<WatchState> {
             "exec" => return Err("ERR EXEC without MULTI".into()),
             "discard" => return Err("ERR DISCARD without MULTI".into()),
             "auth" => return Login::parse_auth(arguments).map(Action::Login),
-            "hello" => {
-                self.has_sent_hello = true;
-                return Login::parse_hello(arguments, self.protocol).map(Action::Login);
-            }
+            "hello" => return Login::parse_hello(arguments, self.protocol).map(Action::Login),
             "client" => return self.handle_client_command(arguments, writer),
             "info" => return Ok(Action::DescribeEndpoint(&arguments[1..])),
             "config" => return crate::information::parse_config(arguments),

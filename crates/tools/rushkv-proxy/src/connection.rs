@@ -15,7 +15,7 @@ use rushkv_resp::{ParsedRequest, RequestParser};
 use rushkv_runtime::read_clock;
 use rushkv_session::{
     AUTHENTICATION_TIMEOUT, PIPELINE_INPUT_BYTES, Pressure, ReplyMode, ResendRisk, UnfinishedWork,
-    get_max_request_bytes,
+    get_max_request_bytes, may_repeat_slow_pipeline,
 };
 use rushkv_types::Instant;
 use tokio::io::{AsyncRead, AsyncWrite};
@@ -445,7 +445,7 @@ impl<Stream: AsyncRead + AsyncWrite + Unpin> Connection<Stream> {
     fn has_pipeline_timeout(&self) -> bool {
         self.resend_risk.has_write()
             && self.session.requests.reply_mode != ReplyMode::Off
-            && self.session.state.may_repeat_slow_pipeline()
+            && may_repeat_slow_pipeline(&self.session.state.library_name)
     }
 
     /// Returns whether replies no longer restart the reply timeout. Once that has elapsed, the rest of the pipeline fails.

@@ -69,13 +69,15 @@ fn reply_timeout_covers_the_requests_ahead_of_a_write() {
 }
 
 /// Sends `request_count` copies of `request` to a server that needs 100 ms for each, and returns the replies. `{}` is their index.
-fn execute_slow_pipeline(handshake: &str, request: &str, request_count: usize) -> Vec<String> {
+fn execute_slow_pipeline(library_name: Option<&str>, request: &str, request_count: usize) -> Vec<String> {
     let (proxy, _calls) = start_mock_cluster(|_| {
         std::thread::sleep(std::time::Duration::from_millis(100));
         Some(b"*1\r\n:1\r\n".to_vec())
     });
     let mut client = proxy.connect();
-    assert!(!client.execute_command(handshake).starts_with('-'), "{handshake} has failed");
+    if let Some(name) = library_name {
+        client.assert_replies(&[(&format!("CLIENT SETINFO LIB-NAME {name}"), "OK")]);
+    }
     let pipeline: String =
         (0..request_count).map(|index| request.replace("{}", &index.to_string())).collect();
     client.stream.write_all(pipeline.as_bytes()).unwrap();
@@ -85,25 +87,18 @@ fn execute_slow_pipeline(handshake: &str, request: &str, request_count: usize) -
 #[test]
 fn short_pipeline_of_slow_writes_fails_before_go_redis_would_repeat_it() {
     let large_request = format!("APPEND key{{}} {}\r\n", "x".repeat(40_000));
-    for (handshake, request) in
-        [("CLIENT SETINFO LIB-NAME go-redis(,go1.26)", "INCR key{}\r\n"), ("HELLO 2", &large_request)]
-    {
-        let replies = execute_slow_pipeline(handshake, request, 60);
+    for (library_name, request) in [(Some("go-redis(,go1.26)"), "INCR key{}\r\n"), (None, &large_request)] {
+        let replies = execute_slow_pipeline(library_name, request, 60);
         assert_eq!(replies[0], "1");
         // The 45th write ends after at least 4.5 s.
         let is_error = |reply: &String| reply.starts_with("-UNCERTAIN") || reply.starts_with("-TIMEDOUT");
-        assert!(replies[44..].iter().all(is_error), "{handshake} got {replies:?}");
+        assert!(replies[44..].iter().all(is_error), "{library_name:?} got {replies:?}");
     }
 }
 
 #[test]
 fn slow_pipeline_of_a_library_with_a_timeout_per_reply_has_no_limit() {
-    assert_eq!(execute_slow_pipeline("CLIENT SETINFO LIB-NAME redis-py", "INCR key{}\r\n", 50), ["1"; 50]);
-}
-
-#[test]
-fn slow_pipeline_of_a_client_without_a_name_or_hello_has_no_limit() {
-    assert_eq!(execute_slow_pipeline("PING", "INCR key{}\r\n", 50), ["1"; 50]);
+    assert_eq!(execute_slow_pipeline(Some("redis-py"), "INCR key{}\r\n", 50), ["1"; 50]);
 }
 
 #[test]
