@@ -134,6 +134,8 @@ pub struct RequestOptions<'a> {
     pub batch_versions: BatchVersions,
     /// A batch ends after a step that may have changed one of these keys, because a blocked request must run next.
     pub awaited_keys: Option<&'a dyn AwaitedKeys>,
+    /// A batch ends before an unknown script, because its sender omits sources that it has.
+    pub requests_scripts: bool,
     /// The subscribers.
     pub audience: Audience<'a>,
 }

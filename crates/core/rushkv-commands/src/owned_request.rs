@@ -58,6 +58,7 @@ pub struct OwnedRequest {
     has_lost_watch: bool,
     batch_versions: BatchVersions,
     has_awaited_keys: bool,
+    requests_scripts: bool,
     receiver_counter: Option<Arc<dyn ReceiverCounter>>,
     receives_events: bool,
     /// The scripts that the commands name, and the key prefixes that restrict them.
@@ -106,6 +107,7 @@ impl OwnedRequest {
             full_disk_error: request.options.full_disk_error.map(str::to_owned),
             has_lost_watch: request.options.has_lost_watch,
             has_awaited_keys: request.options.awaited_keys.is_some(),
+            requests_scripts: request.options.requests_scripts,
             // The version of a job's write is fixed before it runs.
             batch_versions: match request.options.batch_versions {
                 BatchVersions::Shared => BatchVersions::Shared,
@@ -154,6 +156,7 @@ impl OwnedRequest {
             has_lost_watch: self.has_lost_watch,
             batch_versions: self.batch_versions,
             awaited_keys: self.has_awaited_keys.then_some(&AllKeys),
+            requests_scripts: self.requests_scripts,
             audience: Audience {
                 counter: self.receiver_counter.as_ref(),
                 receives_events: self.receives_events,

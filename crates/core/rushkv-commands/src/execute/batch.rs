@@ -3,8 +3,8 @@
 //! The reply is the array of that prefix's replies, or the size of the first reply as an integer if not even that
 //! fits. The other commands have no effect, and the client sends them again.
 //!
-//! The prefix ends before an `EVALSHA` of an unknown script. If that is the first step, the reply is `NOSCRIPT`, and no successor
-//! executes. So the client can send the script's source at the same position of its pipeline.
+//! The prefix of a forwarded batch ends before an `EVALSHA` of an unknown script. If that is the first step, the reply is `NOSCRIPT`,
+//! and no successor executes. So the forwarding server can send the script's source at the same position of its pipeline.
 
 use rushkv_resp::ReplyWriter;
 use rushkv_resp::native::Batch;
@@ -145,11 +145,13 @@ impl Execution<'_> {
         self.client_id.map_or(Ok(false), |id| is_batch_complete(self.overlay.get_base(), id, predecessor))
     }
 
-    /// Fails with `NOSCRIPT` if `step` is an `EVALSHA` of a script that is not cached.
+    /// Fails with `NOSCRIPT` if `step` is an `EVALSHA` of a script that is not cached, and that the sender may have.
     #[inline]
     fn check_step_script(&self, step: &[Command<'_>]) -> Result<(), CommandError> {
         match (self.options.scripts, step) {
-            (Some(access), &[command]) if command.spec.is_script => access.engine.check_script(command),
+            (Some(access), &[command]) if command.spec.is_script && self.options.requests_scripts => {
+                access.engine.check_script(command)
+            }
             _ => Ok(()),
         }
     }

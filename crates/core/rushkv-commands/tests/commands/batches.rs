@@ -91,8 +91,16 @@ fn batch_ends_only_after_a_script_that_writes_an_awaited_key() {
 }
 
 #[test]
-fn batch_ends_before_an_unknown_script() {
+fn batch_continues_behind_an_unknown_script_unless_it_is_forwarded() {
+    let text = format!("EVALSHA {} 1 n; INCR n", "0".repeat(40));
+    let reply = run_batch(&mut Partition::default(), 1, limit_replies(1000), &text);
+    assert_eq!(reply, "*2 -NOSCRIPT No matching script. :1");
+}
+
+#[test]
+fn forwarded_batch_ends_before_an_unknown_script() {
     let (mut partition, call) = (Partition::default(), format!("EVALSHA {} 1 n", "0".repeat(40)));
+    partition.requests_scripts = true;
     assert_eq!(
         run_batch(&mut partition, 1, limit_replies(1000), &format!("INCR n; {call}; INCR n")),
         "*1 :1"

@@ -49,6 +49,7 @@ pub struct Partition {
     pub is_cold: bool,
     pub full_disk_error: Option<&'static str>,
     pub awaited_keys: Option<&'static dyn rushkv_commands::AwaitedKeys>,
+    pub requests_scripts: bool,
     /// See [`View::get_max_write_bytes`].
     pub max_write_bytes: Option<usize>,
     /// A read of this key panics.
@@ -121,6 +122,7 @@ impl Partition {
         request.options.audience.receives_events = self.receives_events;
         request.options.full_disk_error = self.full_disk_error;
         request.options.awaited_keys = self.awaited_keys;
+        request.options.requests_scripts = self.requests_scripts;
         let environment = Environment {
             latest_wall_time: self.latest_wall_time,
             is_doubt_new: self.is_doubt_new,

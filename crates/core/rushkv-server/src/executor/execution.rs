@@ -437,6 +437,7 @@ impl Server {
                     has_lost_watch: verdict.has_lost_watch,
                     batch_versions,
                     awaited_keys: self.waiting.blocked.get_awaited_keys(header.slot, body),
+                    requests_scripts: crate::forwarding::tunnel::is_tunnel(header.origin.connection),
                     audience: self.pubsub.get_audience(),
                 },
                 ..request
