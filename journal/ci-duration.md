@@ -51,6 +51,11 @@ The remaining cost is the product's fixed work per turn, spread over dozens of f
 
 All jobs need about 35,000 core-seconds, or 18 minutes of 32 cores (extrapolated). `scripts/test` prints the duration of each step.
 
+## Eight cores
+
+Below 16 cores, the script ran all jobs in series. The deterministic jobs now run in the background on any machine. The suites in tmpfs overlap each other and the build of the tests, and the Rust tests start after them.
+No test has changed. The number of seeds already followed the cores, so eight run 19,125 instead of 76,500.
+
 ## Intermittent failures
 
 | Test | Cause | Fix |

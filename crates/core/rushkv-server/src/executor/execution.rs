@@ -24,6 +24,7 @@ use crate::compat::lost_watches::WatchVerdict;
 use crate::executor::commits::Dependency;
 use crate::executor::request::{Destination, Operation, Origin, Request, RequestHeader, merge_slots};
 use crate::executor::waiting::Wait;
+use crate::forwarding::tunnel::is_tunnel;
 use crate::frontend::clients::LARGE_TRANSFER_BYTES;
 use crate::frontend::connection::Identity;
 use crate::frontend::local::CommandResult;
@@ -437,7 +438,7 @@ impl Server {
                     has_lost_watch: verdict.has_lost_watch,
                     batch_versions,
                     awaited_keys: self.waiting.blocked.get_awaited_keys(header.slot, body),
-                    requests_scripts: crate::forwarding::tunnel::is_tunnel(header.origin.connection),
+                    requests_scripts: is_tunnel(header.origin.connection),
                     audience: self.pubsub.get_audience(),
                 },
                 ..request

@@ -2,7 +2,7 @@
 
 use rushkv_resp::RequestParser;
 use rushkv_resp::limits::{MAX_REQUEST_BYTES, MAX_VALUE_BYTES};
-use rushkv_session::{ResendRisk, Session, get_max_request_bytes};
+use rushkv_session::{ResendRisk, Session, get_max_request_bytes, may_repeat_slow_pipeline};
 use rushkv_types::{Duration, Instant};
 
 use crate::admission::scheduler::ConnectionSchedule;
@@ -176,7 +176,7 @@ impl Connection {
     pub(crate) fn check_unlimited_pipeline(&mut self, limits: ConnectionLimits) -> bool {
         self.is_bulk_load |= self.has_backlog
             && (self.parked_count >= limits.waiting_requests || self.parked_bytes >= MAX_PARKED_BYTES);
-        self.is_bulk_load || !self.session.may_repeat_slow_pipeline()
+        self.is_bulk_load || !may_repeat_slow_pipeline(&self.session.library_name)
     }
 
     /// Adds received bytes to `input`.

@@ -69,6 +69,8 @@ fn known_issue_repeated_read_of_new_entries_misses_those_of_a_failover() {
         script.execute_command("XADD {s} 1 f first");
         script.run_for(500);
         let reader = block_reader(script, READ);
+        // Otherwise the read is concurrent with the next entry, and may resolve `$` after it.
+        script.run_for(50);
         script.execute_command("XADD {s} 2 f second");
         assert_eq!(
             script.read_session_text(reader),
