@@ -110,6 +110,26 @@ class RequestTest(unittest.TestCase):
             self.assertNotEqual(popped_item, b"job", "a later write has taken the item")
             consumer.read_reply()
 
+    @known_issue("has passed the error")
+    def test_write_fails_behind_an_unread_error_that_a_scan_follows(self) -> None:
+        cluster = self.start_cluster()
+        proxy = self.enterContext(cluster.run_proxy())
+        connection = self.open_connection(proxy.address)
+        connection.execute_command("SET", "key", "initial")
+        with cluster.fetch_primary("key").keep_frozen():
+            connection.send_commands([("SET", "key", "first"), ("SCAN", 0)])
+            time.sleep(3)
+        cluster.wait_until_healthy()
+        time.sleep(1)
+        with ThreadPoolExecutor() as executor, proxy.keep_frozen():
+            time.sleep(0.05)
+            connection.send_commands([("SET", "key", "second")])
+            reader = executor.submit(lambda: [connection.read_reply() for _ in range(3)])
+            time.sleep(0.1)
+        first_reply, _, second_reply = reader.result()
+        is_passed = isinstance(first_reply, ErrorReply) and not isinstance(second_reply, ErrorReply)
+        self.assertFalse(is_passed, "the second write has passed the error")
+
     def test_archive_keeps_its_retention_while_it_is_disabled(self) -> None:
         directory = self.enterContext(tempfile.TemporaryDirectory(prefix="rushkv-"))
         cluster = self.start_cluster(f"--server-option=archive={directory}")

@@ -399,8 +399,7 @@ impl Server {
         verdict: WatchVerdict,
         reply: &mut Vec<u8>,
     ) -> Option<Wait> {
-        let partition = header.partition;
-        let blocking_mode = self.get_blocking_mode(header, body);
+        let (partition, blocking_mode) = (header.partition, self.get_blocking_mode(header, body));
         let request = rushkv_commands::Request::new(body, header.envelope, header.protocol);
         // A write cannot be repeated like a read, so its reply needs memory before it takes effect. That of a job is not
         // known in advance, so a job starts while the smallest large reply has room.

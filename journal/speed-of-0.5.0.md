@@ -1,0 +1,1 @@
+# The speed of 0.5.0
