@@ -33,7 +33,8 @@ impl HeapReserve {
         Self { populated: 0..0 }
     }
 
-    pub fn extend_reserve(&mut self) {
+    /// Populates pages while `has_room` permits one more. The probe also passes blocks that are allocated but not resident.
+    pub fn extend_reserve(&mut self, mut has_room: impl FnMut() -> bool) {
         let probe = std::hint::black_box(Vec::<u8>::with_capacity(RESERVE_BYTES));
         let last_address = probe.as_ptr().addr() + RESERVE_BYTES - 1;
         if self.populated.contains(&last_address) {
@@ -51,7 +52,7 @@ impl HeapReserve {
         }
         // The probe skips the end of an arena, where smaller blocks still fit.
         let end = if arena.end - last_address <= 2 * RESERVE_BYTES { arena.end } else { last_address };
-        while self.populated.end < end {
+        while self.populated.end < end && has_room() {
             let page_end = (self.populated.end + 1).next_multiple_of(HUGE_PAGE_BYTES).min(arena.end);
             // SAFETY: the range is part of a writable arena.
             unsafe { populate_huge_page(self.populated.end..page_end) };
@@ -110,7 +111,7 @@ mod tests {
         let mut reserve = HeapReserve::new();
         // Other tests allocate concurrently.
         while reserve.populated.is_empty() {
-            reserve.extend_reserve();
+            reserve.extend_reserve(|| true);
         }
         assert!(reserve.populated.len() >= RESERVE_BYTES - 1, "{:?}", reserve.populated);
         assert!(block.iter().all(|&byte| byte == 7));
@@ -118,6 +119,18 @@ mod tests {
         let (_, details) = mappings.split_once(&format!("{:x}-", reserve.populated.start)).unwrap();
         let flags = details.lines().find(|line| line.starts_with("VmFlags:")).unwrap();
         assert!(!flags.contains(" hg"), "{flags}");
+    }
+
+    #[test]
+    fn reserve_stops_at_the_first_page_without_room() {
+        let (mut reserve, mut check_count) = (HeapReserve::new(), 0);
+        while check_count == 0 {
+            reserve.extend_reserve(|| {
+                check_count += 1;
+                check_count <= 3
+            });
+        }
+        assert!(reserve.populated.len() <= 3 * HUGE_PAGE_BYTES, "{:?}", reserve.populated);
     }
 
     #[test]

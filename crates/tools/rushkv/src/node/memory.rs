@@ -121,7 +121,8 @@ pub(super) fn start_memory_monitor(
         loop {
             let mut resident_bytes = read_resident_bytes(&statm).unwrap_or(0);
             // Near the budget, the heap has stopped growing.
-            reserve.take_if(|_| resident_bytes + 2 * RESERVE_BYTES > controller.threshold_bytes);
+            let max_reserving_bytes = controller.threshold_bytes.saturating_sub(2 * RESERVE_BYTES);
+            reserve.take_if(|_| resident_bytes > max_reserving_bytes);
             if resident_bytes > controller.threshold_bytes {
                 release_free_pages();
                 resident_bytes = read_resident_bytes(&statm).unwrap_or(0);
@@ -129,7 +130,7 @@ pub(super) fn start_memory_monitor(
             let mut interval = controller.record_sample(resident_bytes);
             if let Some(reserve) = &mut reserve {
                 if memory_bytes >= MIN_IDLE_RESERVE_BUDGET_BYTES || resident_bytes > 2 * RESERVE_BYTES {
-                    reserve.extend_reserve();
+                    reserve.extend_reserve(|| read_resident_bytes(&statm) <= Some(max_reserving_bytes));
                 }
                 interval = interval.min(RESERVE_INTERVAL);
             }
