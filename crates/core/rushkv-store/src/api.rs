@@ -89,7 +89,7 @@ impl Default for StoreSettings {
             memory_bytes: 512 << 20,
             memory_limit: None,
             chunk_entries: 128,
-            whole_load_elements: crate::member_filter::DEFAULT_WHOLE_LOAD_ELEMENTS,
+            whole_load_elements: 256,
             page_elements: 64,
             sweep_interval: Duration::from_millis(100),
             sweep_headers: 512,

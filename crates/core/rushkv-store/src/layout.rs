@@ -83,15 +83,12 @@ pub(crate) fn decode_header_key(engine_key: &[u8]) -> StorageResult<Option<(u64,
 
 /// Returns the name in the engine key of an object, and the element unless the key is that of a header.
 pub(crate) fn split_object_key(engine_key: &[u8]) -> StorageResult<(&[u8], Option<&[u8]>)> {
-    let (name, rest) = split_name(engine_key).ok_or_else(|| build_corruption("an object key"))?;
-    Ok((name, rest.get(1..)))
-}
-
-/// Returns the name in the engine key of an object, and the bytes that follow it.
-#[inline]
-pub(crate) fn split_name(engine_key: &[u8]) -> Option<(&[u8], &[u8])> {
-    let (prefix, rest) = engine_key.split_first_chunk::<NAME_OFFSET>()?;
-    rest.split_at_checked(u32::from_be_bytes(*prefix.last_chunk()?) as usize)
+    let split_key = || {
+        let (prefix, rest) = engine_key.split_first_chunk::<NAME_OFFSET>()?;
+        let (name, rest) = rest.split_at_checked(u32::from_be_bytes(*prefix.last_chunk()?) as usize)?;
+        Some((name, rest.get(1..)))
+    };
+    split_key().ok_or_else(|| build_corruption("an object key"))
 }
 
 pub(crate) fn decode_header(value: &[u8]) -> StorageResult<Header<'_>> {

@@ -19,7 +19,6 @@ use crate::direct_loads::DirectLoads;
 use crate::elements::{KeyRange, ScanEnd, build_successor};
 use crate::job_memory::Reservation;
 use crate::load::{Load, PageRequest, is_loaded_whole};
-use crate::member_filter::has_members;
 use crate::object::Object;
 use crate::partition::WORK_UNITS_PER_MUTATION;
 
@@ -207,17 +206,6 @@ impl<'a> CacheView<'a> {
         }
     }
 
-    /// Returns whether a write loads only its own member, which costs no read of the device if that is new. Writes that overlap
-    /// read ahead, so that a busy collection becomes cached.
-    fn skips_read_ahead(&self, key: Key<'_>) -> bool {
-        let is_quiet_collection = |object: &Object| {
-            object.overlay.is_none() && matches!(object.get_header(), Ok(Some(header)) if has_members(header))
-        };
-        self.sees_pending
-            && self.limits.scattered_page_elements == 1
-            && self.find_object(key).is_some_and(is_quiet_collection)
-    }
-
     #[cold]
     fn record_miss(&self, key: Key<'_>, page: Option<PageRequest>) -> Miss {
         let element_limit = self.limits.whole_load_elements;
@@ -286,8 +274,6 @@ impl View for CacheView<'_> {
                 let is_scattered = self.loads.borrow().len() >= MAX_READ_AHEAD_LOADS;
                 let limit = if is_scattered {
                     self.limits.scattered_page_elements
-                } else if self.skips_read_ahead(key) {
-                    1
                 } else {
                     self.limits.page_elements
                 };

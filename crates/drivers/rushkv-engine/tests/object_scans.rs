@@ -8,12 +8,11 @@ use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use rushkv_commands::{Header, ObjectType};
 use rushkv_engine::{EngineSettings, RocksEngine};
 use rushkv_runtime::ScanRunner;
+use rushkv_types::Random;
 use rushkv_types::driver::{AttemptScan, JobOutput, ScanJob, ScanOutcome};
 use rushkv_types::storage::{Engine, OBJECT_PREFIX_BYTES, Scan, StorageError, WriteBatch};
-use rushkv_types::{Random, Version};
 use tempfile::TempDir;
 
 type Entries = Vec<(Vec<u8>, Vec<u8>)>;
@@ -261,80 +260,4 @@ fn filters_spare_absent_objects_their_blocks_and_a_damaged_block_is_an_error() {
     assert!(matches!(result, Err(StorageError::DamagedTable(_))), "{result:?}");
     assert_eq!(inline_entries, None);
     assert_eq!(fixture.check_objects(79..80), 100);
-}
-
-/// Returns the key of the header of the set `object`, or that of one of its members.
-fn build_set_key(object: u64, member: Option<u32>) -> Vec<u8> {
-    let element = member.map(|member| [&[0, 0][..], &member.to_be_bytes()].concat()).unwrap_or_default();
-    [&build_key(object, 0)[..OBJECT_PREFIX_BYTES], &1_u32.to_be_bytes(), b"s", &element].concat()
-}
-
-/// Writes the headers of sets with `sizes`, and their members that are `remainder` modulo 4. Returns the batch.
-fn build_sets(fixture: &mut Fixture, sizes: &[u32], remainder: u32, is_deletion: bool) -> WriteBatch {
-    let mut batch = WriteBatch::default();
-    for (object, &size) in (0..).zip(sizes) {
-        let (object_type, version, mut value) = (ObjectType::Set, Version::NONE, Vec::new());
-        Header { object_type, expires_at: None, version, member_count: size.into(), value: &[] }
-            .encode_into(&mut value);
-        batch.push_operation(&[&build_set_key(object, None)], Some(&value));
-        for key in (remainder..size).step_by(4).map(|member| build_set_key(object, Some(member))) {
-            batch.push_operation(&[&key], (!is_deletion).then_some(&[7; 100]));
-            match is_deletion {
-                true => fixture.model.remove(&key),
-                false => fixture.model.insert(key, vec![7; 100]),
-            };
-        }
-    }
-    batch
-}
-
-fn build_point_range(key: Vec<u8>) -> Range<Vec<u8>> {
-    key.clone()..[key, vec![0]].concat()
-}
-
-#[test]
-fn lookups_of_members_match_the_model_in_large_and_small_sets() {
-    let mut fixture = Fixture::new(8 << 20, true);
-    // The filter of the import has several partitions, whose boundaries lie in both kinds of sets.
-    let sizes = [&[20_000, 3][..], &[200; 400], &[300, 20_000, 100]].concat();
-    let batch = build_sets(&mut fixture, &sizes, 0, false);
-    fixture.engine.import_parts(&mut |append_part| append_part(&batch), None).unwrap();
-    for (remainder, is_deletion) in [(1, false), (2, false), (1, true)] {
-        let batch = build_sets(&mut fixture, &sizes, remainder, is_deletion);
-        fixture.engine.write_batch(&batch).unwrap();
-    }
-    for (object, &size) in (0..).zip(&sizes) {
-        for member in (0..size).step_by(if size == 200 { 13 } else { 3 }) {
-            let keys = build_point_range(build_set_key(object, Some(member)));
-            let expected = Entries::from_iter(
-                fixture.model.get(&keys.start).map(|value| (keys.start.clone(), value.clone())),
-            );
-            let (entries, inline_entries) = fixture.scan_keys(&keys, 1);
-            assert!(entries.as_ref() == Ok(&expected), "member {member} of set {object}");
-            assert!(
-                inline_entries.is_none_or(|entries| entries == expected),
-                "member {member} of set {object}"
-            );
-        }
-    }
-}
-
-#[test]
-fn lookup_of_an_absent_member_of_a_large_set_reads_no_block() {
-    let mut fixture = Fixture::new(8 << 20, false);
-    let batch = build_sets(&mut fixture, &[3, 4_000], 0, false);
-    fixture.engine.write_batch(&batch).unwrap();
-    let table = OpenOptions::new().write(true).open(&fixture.list_tables()[0]).unwrap();
-    table.write_all_at(b"damage", 40_000).unwrap();
-    let count_failures = |remainder| {
-        let keys =
-            (remainder..4_000).step_by(4).map(|member| build_point_range(build_set_key(1, Some(member))));
-        keys.filter(|keys| fixture.scan_inline(keys, 1, false).is_none()).count()
-    };
-    fixture.scan_keys(&build_point_range(build_set_key(0, None)), 1).0.unwrap();
-    let (present_count, absent_count) = (count_failures(0), count_failures(1));
-    assert!(
-        present_count > 50 && absent_count < 3,
-        "{present_count} and {absent_count} lookups met the damage"
-    );
 }

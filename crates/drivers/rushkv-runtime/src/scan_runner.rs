@@ -13,7 +13,7 @@ use crate::fetched_blocks::{BlockRead, BlockState, DeviceEngine, FetchedBlocks, 
 use crate::write_ring::{create_ring, submit_entries};
 
 /// The most reads in flight. A scan that needs more is declined.
-const RING_ENTRY_COUNT: usize = 256;
+const RING_ENTRY_COUNT: usize = 128;
 
 /// A job that has no read in flight.
 pub struct AttemptedJob {
@@ -93,7 +93,7 @@ impl ScanRunner {
 
     /// Returns whether a further job would probably get its reads.
     pub fn has_room(&self) -> bool {
-        self.reads.get_count() < RING_ENTRY_COUNT / 4
+        self.reads.get_count() < RING_ENTRY_COUNT / 2
     }
 
     /// Attempts all scans of `job`, and returns it unless it waits for reads. Those start with [`Self::submit_reads`].

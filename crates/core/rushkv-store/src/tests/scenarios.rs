@@ -628,15 +628,3 @@ fn a_busy_event_loop_leaves_its_loads_to_threads() {
     (0..15).for_each(|_| _ = run_reads(0));
     assert_eq!(run_reads(1), 1);
 }
-
-#[test]
-fn new_members_of_a_quiet_collection_load_none_of_its_others() {
-    let mut harness = open_harness(1 << 30);
-    (0..5_000).for_each(|index| append_message(&mut harness, index));
-    restart_cold(&mut harness);
-    append_message(&mut harness, 5_000);
-    let initial_bytes = get_used_bytes(&harness);
-    (5_001..5_050).for_each(|index| append_message(&mut harness, index));
-    let added_bytes = get_used_bytes(&harness) - initial_bytes;
-    assert!(added_bytes < 50 << 10, "49 members have added {added_bytes} bytes");
-}

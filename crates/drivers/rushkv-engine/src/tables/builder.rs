@@ -8,14 +8,13 @@ use std::hash::{BuildHasher, RandomState};
 use std::io;
 use std::ops::Range;
 
-use rushkv_store::{has_separate_members, is_member_key};
 use rushkv_types::storage::OBJECT_PREFIX_BYTES;
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::block::{BlockHandle, DELETION_TYPE, FORMAT_VERSION, RANGE_DELETION_TYPE, VALUE_TYPE};
 use super::block_builder::{BlockBuilder, count_shared_bytes, push_varint};
 use super::block_writer::BlockWriter;
-use super::filter::{MEMBER_FILTER_PROPERTY, MEMBER_FILTER_VERSION, PrefixHash, encode_filter};
+use super::filter::{PrefixHash, encode_filter};
 use crate::table_file::TableFile;
 
 /// A block with this many bytes after its first key ends before the next object. A load copies, verifies and decompresses
@@ -73,9 +72,6 @@ pub(crate) struct TableBuilder {
     /// The contents of the current partition.
     index: BlockBuilder,
     hashes: Vec<PrefixHash>,
-    /// The filter gets the keys of the current object's members. Otherwise it gets their mark, once per partition.
-    lists_members: bool,
-    has_mark: bool,
     partitions: Vec<Partition>,
     partition_bytes: usize,
     deleted_ranges: BlockBuilder,
@@ -120,8 +116,6 @@ impl TableBuilder {
             unindexed_block: None,
             index: BlockBuilder::default(),
             hashes: Vec::new(),
-            lists_members: true,
-            has_mark: false,
             partitions: Vec::new(),
             partition_bytes: 0,
             deleted_ranges: BlockBuilder::default(),
@@ -191,15 +185,6 @@ impl TableBuilder {
         }
         if is_new_object {
             self.hashes.extend(hash_object(key));
-            // An object that began in an earlier table is probably large.
-            (self.lists_members, self.has_mark) = (self.summary.entry_count == 0, false);
-        }
-        if !is_member_key(key) {
-            self.lists_members = has_separate_members(key, bytes).unwrap_or(self.lists_members);
-        } else if self.lists_members {
-            self.hashes.push(PrefixHash::for_member(key));
-        } else if !std::mem::replace(&mut self.has_mark, true) {
-            self.hashes.push(PrefixHash::new(key).mark_unlisted_members());
         }
         if self.block.get_byte_count() == 0 {
             self.first_key_length = key.len();
@@ -271,7 +256,6 @@ impl TableBuilder {
         let (index, filter) = (self.index.finish_block().0.to_vec(), encode_filter(&self.hashes));
         self.index.clear();
         self.hashes.clear();
-        self.has_mark = false;
         self.partition_bytes += index.len() + filter.len() + upper_bound.len();
         self.partitions.push(Partition { upper_bound, index, filter });
     }
@@ -343,7 +327,6 @@ impl TableBuilder {
             ("raw.key.size", self.key_bytes),
             ("raw.value.size", self.value_bytes),
             ("rushkv.max.value.size", self.max_value_bytes as u64),
-            (MEMBER_FILTER_PROPERTY, MEMBER_FILTER_VERSION),
             ("tail.start.offset", data_bytes),
         ];
         let encode_number = |(name, number)| {

@@ -3,7 +3,6 @@
 use std::borrow::Cow;
 use std::sync::Arc;
 
-use rushkv_store::{is_header_key, is_member_key};
 use rushkv_types::prefetch_value;
 use rushkv_types::storage::{Scan, Visit};
 
@@ -31,13 +30,11 @@ impl<'a> TableCursor<'a> {
         let mut cursor =
             Self { table, partition, partition_index, next_block_index, entry: BlockCursor::default() };
         let result = cursor.read_next_block(access);
-        // If the scan ends in the block after the one that it waits for, both reads overlap. A longer one is usually a page of a
-        // large collection, which stops early.
+        // If the scan continues beyond a block that it waits for, both reads overlap.
         if result.is_none()
             && matches!(access.mode, ReadMode::Fetching { .. })
             && let Some(&handle) = cursor.partition.get_value(cursor.next_block_index + 1)
             && cursor.partition.compare_key(cursor.next_block_index, scan.end).is_lt()
-            && cursor.partition.compare_key(cursor.next_block_index + 1, scan.end).is_ge()
         {
             table.file.read_block(handle, access.mode);
         }
@@ -91,8 +88,6 @@ struct RunCursor<'a> {
 struct Merge<'a, 'b, 'c> {
     scan: Scan<'b>,
     hash: PrefixHash,
-    /// Present if the scan covers only the key of one member.
-    member_hash: Option<PrefixHash>,
     mode: &'b mut ReadMode<'c>,
     /// The runs that have entries left, from the newest to the oldest.
     cursors: Vec<RunCursor<'a>>,
@@ -108,10 +103,8 @@ pub(super) fn merge_runs(
     mode: &mut ReadMode,
     visit: Visit<'_>,
 ) -> Result<(), Vec<u8>> {
-    let is_member_scan = scan.end.strip_suffix(&[0]) == Some(scan.start) && is_member_key(scan.start);
-    let (hash, member_hash) =
-        (PrefixHash::new(scan.start), is_member_scan.then(|| PrefixHash::for_member(scan.start)));
-    let mut merge = Merge { scan, hash, member_hash, mode, cursors: Vec::new(), last_key: None };
+    let mut merge =
+        Merge { scan, hash: PrefixHash::new(scan.start), mode, cursors: Vec::new(), last_key: None };
     let result = merge.visit_entries(tables, visit);
     result.ok_or_else(|| merge.last_key.map_or_else(|| scan.start.to_vec(), |key| [&key[..], &[0]].concat()))
 }
@@ -143,8 +136,8 @@ impl<'a> Merge<'a, '_, '_> {
                 false => self.seek_run(tables.get_remaining_tables(candidate), is_oldest_run),
             };
             // A collection needs a block of each run that has it, so all of them are requested together.
-            let requests_other_runs = (self.last_key.is_some() || !is_header_key(self.scan.start))
-                && matches!(self.mode, ReadMode::Fetching { .. });
+            let is_collection = self.last_key.is_some() || !covers_prefix(self.scan);
+            let requests_other_runs = is_collection && matches!(self.mode, ReadMode::Fetching { .. });
             is_declined |= result.is_none();
             let Some(cursor) = result.or(requests_other_runs.then_some(None))? else { continue };
             // No older run can have an earlier entry. A string, which is only this one, thus needs none of them.
@@ -195,7 +188,7 @@ impl<'a> Merge<'a, '_, '_> {
         let table = table.open_table(self.mode).filter(|table| !table.has_deleted_range(self.scan))?;
         let filter_index = filter_index.unwrap_or_else(|| table.search_filter_partition(self.scan.start));
         let access = &mut Access { mode: self.mode, is_oldest_run };
-        if !table.may_contain(filter_index, self.hash, self.member_hash, access)? {
+        if !table.may_contain(filter_index, self.hash, access)? {
             return Some(None);
         }
         let cursor = TableCursor::seek_key(table, self.scan, access)?;
@@ -223,6 +216,14 @@ impl<'a> Merge<'a, '_, '_> {
         }
         Some(())
     }
+}
+
+/// Returns whether `scan` has exactly the keys that begin with its start, as the load of a header does.
+fn covers_prefix(scan: Scan<'_>) -> bool {
+    let length = scan.start.iter().rposition(|&byte| byte < 0xff).unwrap_or(0);
+    scan.end.split_last().is_some_and(|(&last_byte, rest)| {
+        rest == &scan.start[..length] && last_byte == scan.start[length].wrapping_add(1)
+    })
 }
 
 /// Records the key of `entry` in `last_key`, visits it unless it is a deletion, and returns whether to continue.

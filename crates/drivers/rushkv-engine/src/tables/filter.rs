@@ -1,16 +1,10 @@
 //! RocksDB's cache-local Bloom filter.
-//!
-//! RocksDB looks up only the prefixes of objects. In a table with [`MEMBER_FILTER_PROPERTY`], the partition of each member's key also
-//! has either that key, or the mark of its object. A reader that ignores both loses nothing.
 
 use rushkv_types::prefetch_value;
 use rushkv_types::storage::OBJECT_PREFIX_BYTES;
 
 const LINE_BYTES: usize = 64;
-/// The name of a table property, without `rocksdb.`, and the version of the members' entries that it holds.
-pub(super) const MEMBER_FILTER_PROPERTY: &str = "rushkv.member.filter";
-pub(super) const MEMBER_FILTER_VERSION: u64 = 1;
-/// With 16 bits per entry, one query in 1,300 is a false positive.
+/// A filter has one entry per object, not per element. With 16 bits each, one query in 1,300 is a false positive.
 const BYTES_PER_OBJECT: usize = 2;
 const PROBE_COUNT: u8 = 9;
 const _: () =
@@ -35,16 +29,6 @@ impl PrefixHash {
             .wrapping_add(mix_bytes(OBJECT_PREFIX_BYTES - 16, 0xded4_6de9_8390_97db_7240_a4a4_b7b3_671f));
         let hash = (sum ^ sum >> 37).wrapping_mul(0x1656_67b1_9e37_79f9);
         Self(hash ^ hash >> 32)
-    }
-
-    /// Returns the hash of the key of a member.
-    pub fn for_member(key: &[u8]) -> Self {
-        Self(xxhash_rust::xxh3::xxh3_64(key))
-    }
-
-    /// Returns the hash which says that the filter lacks members of this object. A false positive of it only costs a read.
-    pub fn mark_unlisted_members(self) -> Self {
-        Self::for_member(&self.0.to_le_bytes())
     }
 
     fn get_line_index(self, line_count: usize) -> usize {

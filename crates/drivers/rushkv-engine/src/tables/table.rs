@@ -14,7 +14,7 @@ use super::block::{
     BlockCursor, BlockFile, BlockHandle, KEY_SUFFIX_BYTES, ReadMode, SequentialReader, decode_index,
     take_varint,
 };
-use super::filter::{Filter, MEMBER_FILTER_PROPERTY, MEMBER_FILTER_VERSION, PrefixHash};
+use super::filter::{Filter, PrefixHash};
 use super::key_index::KeyIndex;
 use crate::descriptors::{DescriptorPermit, DescriptorPool};
 use crate::lock_mutex;
@@ -231,7 +231,6 @@ pub(super) struct OpenTable {
     /// Sorted and disjoint.
     deleted_ranges: Vec<Range<Vec<u8>>>,
     filter: Directory<Filter>,
-    has_member_filter: bool,
     index: Directory<BlockIndex>,
     /// The length of the suffixes of the keys in the index. They have one if a key spans two blocks.
     suffix_bytes: usize,
@@ -393,10 +392,7 @@ impl OpenTable {
         let deleted_ranges = description.read_deleted_ranges()?;
         let share = BudgetShare { budget: budget.clone(), byte_count: AtomicUsize::new(0) };
         share.add_bytes(index.get_byte_count() + filter.get_byte_count());
-        let has_member_filter = description.find_number(&format!("rocksdb.{MEMBER_FILTER_PROPERTY}"))
-            == Some(MEMBER_FILTER_VERSION as usize);
-        let file = description.file;
-        Some(Self { file, deleted_ranges, filter, has_member_filter, index, suffix_bytes, share, _permit })
+        Some(Self { file: description.file, deleted_ranges, filter, index, suffix_bytes, share, _permit })
     }
 
     /// Returns whether a range deletion of this table covers a key of `scan`.
@@ -436,21 +432,15 @@ impl OpenTable {
     }
 
     /// Returns false if the object with `hash` has no key from the start of a scan on. The partition of that start decides
-    /// this, because it also has the first prefix of the next one. A scan of only one member's key has a `member_hash`.
+    /// this, because it also has the first prefix of the next one.
     pub fn may_contain(
         &self,
         partition_index: usize,
         hash: PrefixHash,
-        member_hash: Option<PrefixHash>,
         access: &mut Access<'_, '_>,
     ) -> Option<bool> {
         let filter = self.read_partition(&self.filter, partition_index, access)?;
-        let may_contain_member = |filter: &Filter| {
-            member_hash.filter(|_| self.has_member_filter).is_none_or(|member_hash| {
-                filter.may_contain(member_hash) || filter.may_contain(hash.mark_unlisted_members())
-            })
-        };
-        Some(filter.is_none_or(|filter| filter.may_contain(hash) && may_contain_member(&filter)))
+        Some(filter.is_none_or(|filter| filter.may_contain(hash)))
     }
 
     pub fn search_index_partition(&self, key: &[u8]) -> usize {
