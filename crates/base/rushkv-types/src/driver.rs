@@ -53,7 +53,7 @@ pub enum ScanOutcome {
     Declined,
 }
 
-/// Attempts a scan within one object.
+/// Attempts a forward scan within one object.
 pub type AttemptScan<'a> = &'a mut dyn FnMut(Scan<'_>, Visit<'_>) -> ScanOutcome;
 
 /// Independent scans of single objects. A driver can attempt them without blocking, so that their device reads overlap.

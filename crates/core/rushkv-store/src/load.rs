@@ -141,6 +141,9 @@ impl Load {
         replica: ReplicaId,
         whole_load_elements: usize,
     ) -> Result<Loaded, ScanOutcome> {
+        if self.page.as_ref().is_some_and(|page| page.is_reverse) {
+            return Err(ScanOutcome::Declined);
+        }
         let (mut outcome, mut byte_count) = (ScanOutcome::Declined, 0);
         let run_scan = |scan: Scan<'_>, visit: Visit<'_>| {
             outcome = attempt(scan, &mut |key, value| {

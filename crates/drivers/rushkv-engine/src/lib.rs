@@ -147,8 +147,7 @@ impl Drop for RocksEngine {
 
 impl DeviceEngine for RocksEngine {
     fn scan_fetched_object(&self, scan: Scan<'_>, blocks: &mut FetchedBlocks, visit: Visit<'_>) -> bool {
-        tables::is_object_scan(Scan { is_reverse: false, ..scan })
-            && self.tables.scan_fetched_object(scan, blocks, visit)
+        tables::is_object_scan(scan) && self.tables.scan_fetched_object(scan, blocks, visit)
     }
 }
 

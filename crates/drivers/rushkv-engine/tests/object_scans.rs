@@ -40,7 +40,6 @@ fn push_entry(entries: &mut Entries, limit: usize, key: &[u8], value: &[u8]) -> 
 struct EntryScan {
     keys: Range<Vec<u8>>,
     limit: usize,
-    is_reverse: bool,
     entries: Entries,
 }
 
@@ -51,8 +50,7 @@ impl ScanJob for EntryScan {
 
     fn attempt_scan(&mut self, _: usize, attempt: AttemptScan<'_>) -> ScanOutcome {
         self.entries.clear();
-        let is_reverse = self.is_reverse;
-        let scan = Scan { start: &self.keys.start, end: &self.keys.end, is_reverse, snapshot: None };
+        let scan = Scan { start: &self.keys.start, end: &self.keys.end, is_reverse: false, snapshot: None };
         attempt(scan, &mut |key, value| push_entry(&mut self.entries, self.limit, key, value))
     }
 
@@ -133,30 +131,13 @@ impl Fixture {
         let mut entries = Vec::new();
         let result =
             self.engine.scan_range(scan, &mut |key, value| push_entry(&mut entries, limit, key, value));
-        (result.map(|()| entries), self.scan_inline(keys, limit, false))
-    }
-
-    fn scan_inline(&self, keys: &Range<Vec<u8>>, limit: usize, is_reverse: bool) -> Option<Entries> {
-        let job = EntryScan { keys: keys.clone(), limit, is_reverse, entries: Vec::new() };
-        let attempted = self.runner.borrow_mut().run_job(Box::new(job));
-        (!attempted.has_declined_scan).then_some(*attempted.job.finish_job(None).downcast().unwrap())
-    }
-
-    /// Compares the last entries of each of `objects` with the model, and returns the percentage of scans that were not declined.
-    fn check_reverse_scans(&mut self, objects: Range<u64>) -> usize {
-        let mut inline_results = Vec::new();
-        for object in objects {
-            for _ in 0..1 + get_element_count(object) / 5 {
-                let keys = build_key(object, 0)..build_key(object, self.random.draw_below(ELEMENT_END));
-                let limit = [1, 20][self.random.draw_below(2) as usize];
-                let expected = self.model.range(keys.clone()).rev().take(limit);
-                let expected: Entries = expected.map(|(key, value)| (key.clone(), value.clone())).collect();
-                let entries = self.scan_inline(&keys, limit, true);
-                inline_results.push(entries.is_some());
-                assert!(entries.is_none_or(|entries| entries == expected), "scan of {keys:?}, limit {limit}");
-            }
-        }
-        inline_results.iter().filter(|&&is_inline| is_inline).count() * 100 / inline_results.len()
+        let attempted = self.runner.borrow_mut().run_job(Box::new(EntryScan {
+            keys: keys.clone(),
+            limit,
+            entries: Vec::new(),
+        }));
+        let inline_entries = *attempted.job.finish_job(None).downcast().unwrap();
+        (result.map(|()| entries), (!attempted.has_declined_scan).then_some(inline_entries))
     }
 
     /// Scans every object in `objects`, and returns the percentage of inline scans that were not declined.
@@ -204,8 +185,6 @@ fn scans_match_the_model_before_during_and_after_a_compaction() {
             let inline_percent =
                 fixture.check_objects(0..if uses_direct_io { 600 } else { OBJECT_COUNT + 1 });
             assert!(inline_percent >= 90, "only {inline_percent}% of the scans ran inline");
-            let inline_percent = fixture.check_reverse_scans(0..600);
-            assert!(inline_percent >= 90, "only {inline_percent}% of the reverse scans ran inline");
         };
         fixture.import_objects();
         check_all_objects(&mut fixture);
@@ -238,7 +217,6 @@ fn a_scan_that_meets_a_range_deletion_continues_in_rocksdb() {
     // A first key in this table is visited before the scan reaches the deletions.
     fixture.write_objects(50);
     fixture.check_objects(0..1_000);
-    fixture.check_reverse_scans(0..1_000);
     assert!(fixture.check_objects(1_001..2_000) >= 90);
 }
 

@@ -10,7 +10,7 @@ use crate::system::spawn_thread;
 
 /// An engine of the real driver.
 pub trait DeviceEngine: Engine + Send + Sync {
-    /// Like [`Engine::scan_range`] for a scan within one object, but never blocks. Returns false, possibly after some
+    /// Like [`Engine::scan_range`] for a forward scan within one object, but never blocks. Returns false, possibly after some
     /// calls of `visit`, if the scan fails or needs the device. In the latter case, it may have added requests to `blocks`.
     fn scan_fetched_object(&self, _scan: Scan<'_>, _blocks: &mut FetchedBlocks, _visit: Visit<'_>) -> bool {
         false

@@ -136,14 +136,12 @@ impl<'a> Merge<'a, '_, '_> {
                 false => self.seek_run(tables.get_remaining_tables(candidate), is_oldest_run),
             };
             // A collection needs a block of each run that has it, so all of them are requested together.
-            let is_collection = self.last_key.is_some() || !covers_prefix(self.scan);
-            let requests_other_runs = is_collection && matches!(self.mode, ReadMode::Fetching { .. });
+            let requests_other_runs =
+                self.last_key.is_some() && matches!(self.mode, ReadMode::Fetching { .. });
             is_declined |= result.is_none();
             let Some(cursor) = result.or(requests_other_runs.then_some(None))? else { continue };
             // No older run can have an earlier entry. A string, which is only this one, thus needs none of them.
-            let is_first = !is_declined
-                && self.last_key.is_none()
-                && cursor.cursor.entry.get_user_key() == self.scan.start;
+            let is_first = self.last_key.is_none() && cursor.cursor.entry.get_user_key() == self.scan.start;
             if is_first && !visit_entry(&cursor.cursor.entry, &mut self.last_key, visit)? {
                 return Some(());
             }
@@ -216,14 +214,6 @@ impl<'a> Merge<'a, '_, '_> {
         }
         Some(())
     }
-}
-
-/// Returns whether `scan` has exactly the keys that begin with its start, as the load of a header does.
-fn covers_prefix(scan: Scan<'_>) -> bool {
-    let length = scan.start.iter().rposition(|&byte| byte < 0xff).unwrap_or(0);
-    scan.end.split_last().is_some_and(|(&last_byte, rest)| {
-        rest == &scan.start[..length] && last_byte == scan.start[length].wrapping_add(1)
-    })
 }
 
 /// Records the key of `entry` in `last_key`, visits it unless it is a deletion, and returns whether to continue.

@@ -16,7 +16,6 @@ mod fuzzing;
 mod intact_blocks;
 mod key_index;
 mod merge;
-mod reverse;
 mod table;
 mod table_set;
 
@@ -37,7 +36,6 @@ use self::cursor::merge_runs;
 pub use self::fuzzing::TableFuzzer;
 pub(super) use self::intact_blocks::IntactBlocks;
 pub(super) use self::merge::{InputTable, Retention, merge_tables};
-use self::reverse::merge_runs_backward;
 pub(super) use self::table::{Deletions, merge_ranges, read_deletions, read_max_value_bytes};
 use self::table::{MetadataBudget, Table};
 use self::table_set::{Run, TableSet};
@@ -121,14 +119,10 @@ impl TableReader {
         merge_runs(&self.get_tables(), scan, &mut ReadMode::Blocking, visit)
     }
 
-    /// Like [`Self::scan_object`], but in either direction, and returns false instead of waiting for anything.
+    /// Like [`Self::scan_object`], but returns false instead of waiting for anything.
     pub fn scan_fetched_object(&self, scan: Scan<'_>, blocks: &mut FetchedBlocks, visit: Visit<'_>) -> bool {
-        let Ok(tables) = self.tables.try_read() else { return false };
-        if scan.is_reverse {
-            return scan.start >= scan.end || merge_runs_backward(&tables, scan, blocks, visit).is_some();
-        }
         let mode = &mut ReadMode::Fetching { remaining_bytes: MAX_FETCHED_BYTES, blocks };
-        merge_runs(&tables, scan, mode, visit).is_ok()
+        self.tables.try_read().is_ok_and(|tables| merge_runs(&tables, scan, mode, visit).is_ok())
     }
 
     fn get_tables(&self) -> Arc<TableSet> {
