@@ -450,7 +450,10 @@ impl Clients {
                 connection.output.shrink_reservations(RETAINED_RESERVATION_BYTES);
             }
         }
-        let has_room = written_bytes > 0 && unsent_bytes < self.limits.output_bytes;
+        // Replies that `CLIENT REPLY OFF` discards make room without a write.
+        let has_discarded =
+            std::mem::take(&mut connection.output.has_released_reservation) && unsent_bytes == 0;
+        let has_room = (written_bytes > 0 || has_discarded) && unsent_bytes < self.limits.output_bytes;
         let should_wake = has_room && std::mem::take(&mut connection.has_output_waiters);
         self.apply_input_limits(host, id, now);
         should_wake

@@ -133,6 +133,8 @@ pub(crate) struct ReplyQueue {
     pub has_unacknowledged_pop: bool,
     reservations: VecDeque<Reservation>,
     first_index: ReplyIndex,
+    /// `first_index` has advanced since the connection was last flushed.
+    pub has_released_reservation: bool,
     /// The concatenated unconfirmed and trailing replies of all reservations.
     trailing: VecDeque<u8>,
     early_replies: EarlyReplies,
@@ -225,6 +227,7 @@ impl ReplyQueue {
     /// Makes the leading reservations that have their replies sendable. Adjacent replies in `trailing` need one copy.
     fn release_reservations(&mut self) {
         let mut range = 0..0;
+        self.has_released_reservation = true;
         while let Some(Reservation { reply: Some(reply), unconfirmed_bytes, trailing_bytes }) =
             self.reservations.pop_front_if(|first| first.reply.is_some())
         {

@@ -1,9 +1,9 @@
 //! Reads that execute before their confirmation, and are recalled.
 
 use rushkv_sim::driver::LinkEffect;
-use rushkv_sim::plan::FaultKind;
+use rushkv_sim::plan::{FaultKind, Plan};
 
-use crate::harness::{MANAGERS, run_script};
+use crate::harness::{MANAGERS, run_adjusted_script, run_script};
 
 #[test]
 fn recalled_reads_precede_the_later_write_of_their_pipeline() {
@@ -87,5 +87,27 @@ fn only_a_write_that_depends_on_a_deadline_waits_for_a_round_trip() {
             let count = script.count_probe("server_deadline_awaits_round_trip") - initial_count;
             assert_eq!(count, expected_count, "{command}");
         }
+    });
+}
+
+#[test]
+fn discarded_replies_keep_no_write_waiting_for_room() {
+    let limit_output = |plan: &mut Plan| plan.tuning.connection_output_bytes = 64;
+    run_adjusted_script(limit_output, |script| {
+        let session = script.open_session(script.get_primary());
+        assert_eq!(
+            script.execute_in_session(session, &format!("SET {{held}}:text {}", "x".repeat(100))),
+            "OK"
+        );
+        script.send_lines(session, "CLIENT REPLY OFF");
+        for _ in 0..10 {
+            let round = "GET {held}:text\nSET {held}:lease 1 PX 9000\nGET {held}:text\nINCR {held}";
+            script.send_lines(session, &[round; 2].join("\n"));
+            script.run_for(1);
+        }
+        script.run_for(1_000);
+        let observer = script.open_session(script.get_primary());
+        assert_eq!(script.execute_in_session(observer, "GET {held}"), "20");
+        assert_eq!(script.execute_in_session(session, "CLIENT REPLY ON"), "OK");
     });
 }
