@@ -1,1 +1,59 @@
 # The speed of 0.5.0
+
+[The comparison with 0.4.0](../docs/results/performance.md#this-release) shows no gain beyond the spread of its runs. This entry has the method, where the time goes, and what stands in the way. All figures are measured unless marked.
+
+## Method
+
+Commits b4d11203 and 26e2be92 alternated three times on an idle 32-vCPU EPYC virtual machine, with validated replies:
+
+```sh
+benchmarks/throughput.py --load-cpus 10-25 --warmup 2 --rates 850000:8 1700000:5
+benchmarks/throughput.py --load-cpus 10-25 --warmup 2 --bench-options=--stock --rates 600000:6 850000:6
+benchmarks/outages.py primary-freeze --trials 2 --pause 3 --servers 6 --rate 600000 --server-cpus 0-8 --load-cpus 10-29 --dev-options="--memory 4GiB"
+benchmarks/large_data.py --directory DATA --load-cpus 14-27 preload restart sleep:2 300000:6 500000:8
+```
+
+The changes were developed on a second machine, whose cores and disk were slower and varied by a third. Three of its verdicts did not carry over: the bulk load without failovers, the gain of huge pages for `peak-10x.json`,
+and the shorter tail of Redis connections. The 300 machines were not run again, since no change concerns them; [their table](where-the-time-goes.md) stands.
+
+## Where the time goes
+
+| Phase | Took | Limit, and how it is counted | Typical / slowest 1% | What the machine did | Why the last were last |
+|---|---|---|---|---|---|
+| A native write at 850,000 ops/s | 2.8 ms | About 0.5 ms: two round trips and a sync (calculated) | 2.8 / 6.7 ms | Six loops that never sleep, and 0.4 further cores. A fifth to a quarter of a loop is the kernel | Queues at the loops: a write spans five to seven turns |
+| A request of a Redis connection there | 6.3 ms | The same | 6.3 / 81 ms | The same | Probably the nine role swaps of a run, each of which stalls all connections of a server, and the busiest loop |
+| Bulk load of `peak-10x.json` | 107 s | About 25 s: 30 GB of log and tables without any rewrite, at 1.2 GB/s (estimated) | Not divided by server | Of 963 core-seconds: loops 360, compactions 153, checkpoints 107, other 40, idle 300. A third of the log writes took over 2 ms | Writes were held 4 million times for checkpoints. The second machine wrote 85 GB for 19 GB of tables |
+| A request at 500,000 ops/s on that data | 2.8 ms for a write | 2.3 µs of CPU, plus 2.2 for its misses (calculated) | 2.8 / 9.7 ms | Per request: loops 12.1 µs, of which 4.7 in the kernel; loads 1.6; compaction 1.2; checkpoint 0.7 | The loops, and loads that wait for the three shared cores |
+| One server freezes, on the second machine at 400,000 ops/s | 101 ms | About 30 ms: the timeout and four round trips | Partitions, after the verdict: half 25 ms, last 30 ms | After the verdict: commit 8 ms, map 1 to 13, reconciliation 5 to 10. Replays meanwhile filled the shared cores, which the managers need | The backlog. One successor stayed saturated for over a second |
+
+## The customer's data
+
+LARGE
+
+### A cache that is too small
+
+The same rate ran on the second machine with 4.2 GB and 1,100 MiB per server, so the inboxes outgrew the cache four times as fast. The simulator ran on other cores. It was meant to last 30 minutes, and was stopped after 24.
+
+| Minutes | p99 of reads / writes, ms | Failed requests | MB/s read |
+|---|---|---|---|
+| 0 to 1, after the bulk load | 221 / 600 | 41,000 | 250 |
+| 1 to 5 | 7.7 / 23 | None | 233 |
+| 5 to 10 | 83 / 141 | None | 326 |
+| 10 to 11, with a freeze | 18,000 / 18,000 | 850,000 | 436 |
+| 11 to 15 | Failed | 456,000 | 449 |
+| 15 to 20, with the loss of a server | Failed | Half of all | 492 |
+
+The compaction debt stayed level, and so did the memory, at 1,004 MiB. The device did not: [a new member of an uncached collection](member-filters.md) costs seven reads. With untrimmed inboxes, the full size should reach this state
+after about 40 minutes (extrapolated), unless each server has a device of its own.
+
+## What stands in the way
+
+| Target | Obstacle | Measurement |
+|---|---|---|
+| 5 ms with the customer's data, for 30 minutes | The reads of large collections, on a device that three servers share | Above. The attempt to remove them [was undone](member-filters.md#why-they-were-removed) |
+| Half the time for the bulk load | Its CPU time alone is 73 s of nine cores, and no function has over 8% of it | Profiles of the phases of strings and of collections |
+| No failover in it | A shared disk that stalls one server's log for longer than the others' | [The causes that were found](bugs/0.4.0-U2-false-failovers-under-load.md) leave as many as before |
+| A freeze of 50 ms and 30,000 requests | The timeout and the change take about 55 ms on shared cores, and five servers work off the backlog slowly | The table above |
+| 5 ms at 850,000 ops/s, and a goodput of 2,200,000 | [A flat profile](cache-misses.md#what-stands-in-the-way), and ordered replies during role swaps | No function of a loop has over 3.3% |
+
+Two regressions are not diagnosed. Redis connections at 600,000 ops/s had a longer tail than 0.4.0 in all three runs. And with a cold cache on a saturated device, 26e2be92 served an eighth less than 301d2af5.

@@ -4,7 +4,7 @@
 
 ## Causes
 
-The earlier guess was the shared disk. The logs of long turns showed almost none of that. A sampler of the loops' kernel stacks, and a profile restricted to their long turns, showed four other causes.
+The earlier guess was the shared disk. On this machine, whose cores are slow, the logs showed little of that. A sampler of the loops' kernel stacks, and a profile restricted to their long turns, showed four other causes.
 
 | Signature | Cause | Fix |
 |---|---|---|
@@ -18,7 +18,7 @@ The earlier guess was the shared disk. The logs of long turns showed almost none
 | `peak.json`, `--memory 4GiB` | 2,200 / 1,799; 2,080 / 1,548 | None in four |
 | `peak-10x.json`, `--memory 1GiB` | 1,090 / 340 | None in one |
 
-The first row needs the first two fixes, and the second has no huge pages and so shows the last two. They were not measured one by one. [The final comparison](../speed-of-0.5.0.md) has more runs.
+The first row needs the first two fixes, and the second has no huge pages and so shows the last two. They were not measured one by one.
 
 ## What failed
 
@@ -45,6 +45,9 @@ The priority has no test. `saturated_primary_loses_its_role_if_it_is_silent_or_r
 A freeze or a crash is detected as quickly as before. A saturated server that only stops receiving, or a saturated backup whose disk stalls, takes 96 to 120 ms instead of 48 to 60.
 
 ## Still open
+
+**On a machine with faster cores, the bulk load of `peak-10x.json` has as many failovers as 0.4.0:** 213 to 315 against 71 to 381. A third of its log writes took over 2 ms there, so the earlier guess is probably right for it;
+no logs were kept. The bulk load of `peak.json` had none in nine runs there, and 0.4.0 had thousands of evictions in one of nine.
 
 A bulk load of 15 GB into each of three servers on one disk still had 168 evictions and 71 failovers, against 226 and 72 with 0.4.0. In its logs, a server declared itself unfit for 65 ms while its disk counted as healthy. A saturated device causes evictions too.
 
