@@ -24,7 +24,7 @@ and the shorter tail of Redis connections. The 300 machines were not run again, 
 | A request of a Redis connection there | 6.3 ms | The same | 6.3 / 81 ms | The same | Probably the nine role swaps of a run, each of which stalls all connections of a server, and the busiest loop |
 | Bulk load of `peak-10x.json` | 107 s | About 25 s: 30 GB of log and tables without any rewrite, at 1.2 GB/s (estimated) | Not divided by server | Of 963 core-seconds: loops 360, compactions 153, checkpoints 107, other 40, idle 300. A third of the log writes took over 2 ms | Writes were held 4 million times for checkpoints. The second machine wrote 85 GB for 19 GB of tables |
 | A request at 500,000 ops/s on that data | 2.8 ms for a write | 2.3 µs of CPU, plus 2.2 for its misses (calculated) | 2.8 / 9.7 ms | Per request: loops 12.1 µs, of which 4.7 in the kernel; loads 1.6; compaction 1.2; checkpoint 0.7 | The loops, and loads that wait for the three shared cores |
-| One server freezes, on the second machine at 400,000 ops/s | 101 ms | About 30 ms: the timeout and four round trips | Partitions, after the verdict: half 25 ms, last 30 ms | After the verdict: commit 8 ms, map 1 to 13, reconciliation 5 to 10. Replays meanwhile filled the shared cores, which the managers need | The backlog. One successor stayed saturated for over a second |
+| One server freezes, on the second machine at 400,000 ops/s, with debug logs | 101 ms | About 30 ms: the timeout and four round trips | Partitions, after the verdict: half 25 ms, last 30 ms | After the verdict: commit 8 ms, map 1 to 13, reconciliation 5 to 10. Replays meanwhile filled the shared cores, which the managers need | The backlog. One successor stayed saturated for over a second |
 
 ## The customer's data
 
@@ -32,7 +32,7 @@ LARGE
 
 ### A cache that is too small
 
-The same rate ran on the second machine with 4.2 GB and 1,100 MiB per server, so the inboxes outgrew the cache four times as fast. The simulator ran on other cores. It was meant to last 30 minutes, and was stopped after 24.
+The same rate ran on the second machine with 4.2 GB and 1,100 MiB per server, so the inboxes outgrew the cache four times as fast. The simulator ran on other cores. It was meant to last 30 minutes, and was stopped after 21.
 
 | Minutes | p99 of reads / writes, ms | Failed requests | MB/s read |
 |---|---|---|---|
