@@ -71,6 +71,8 @@ pub(super) struct ReceiptLedger {
     receipts: BTreeMap<Vec<u8>, Receipt>,
     open_names: BTreeSet<Vec<u8>>,
     abandoned_names: BTreeSet<Vec<u8>>,
+    /// The name and the items of each confirmed receipt. One that a recovery opens again still has only one reply.
+    confirmations: BTreeSet<(Vec<u8>, Vec<String>)>,
     /// The keys whose pop record has a deadline.
     expiring_keys: BTreeSet<String>,
     deadlines: KeyDeadlines,
@@ -166,7 +168,8 @@ impl ReceiptLedger {
                         _ => _ = self.abandoned_names.insert(key.name.to_vec()),
                     }
                     if let Some(receipt) = self.receipts.get(key.name).filter(|_| !is_copy) {
-                        describe_decision(receipt, was_open, &mutations, effects);
+                        let is_new = || self.confirmations.insert((key.name.to_vec(), receipt.push.clone()));
+                        describe_decision(receipt, was_open, &mutations, is_new, effects);
                         returns.entry(receipt.push[1].clone().into_bytes()).or_insert(receipt.deadline_index);
                     }
                 }
@@ -204,6 +207,7 @@ fn describe_decision(
     receipt: &Receipt,
     was_open: bool,
     mutations: &[Mutation<'_>],
+    is_new_confirmation: impl FnOnce() -> bool,
     effects: &mut Vec<ReceiptEffect>,
 ) {
     let (Receipt { push, may_be_cancelled, .. }, queue) = (receipt, &receipt.push[1]);
@@ -228,6 +232,7 @@ fn describe_decision(
     } else if push[0] != "ZADD"
         && !may_be_cancelled
         && !dead_letter_writes.iter().any(|write| write.starts_with("HSET"))
+        && is_new_confirmation()
     {
         // The release of a member that has been added again looks the same.
         effects.push(ReceiptEffect::Confirmation(queue.clone(), push[2..].iter().rev().cloned().collect()));
