@@ -28,7 +28,20 @@ and the shorter tail of Redis connections. The 300 machines were not run again, 
 
 ## The customer's data
 
-LARGE
+One run of 26e2be92 on the idle machine: three servers of 4 GiB with `direct-io`, 15.5 GB each, and 85,000 ops/s for 13 minutes. The bulk load before it took 368 s, with 221 evictions and 98 failovers.
+The target was 30 minutes, with a p99 under 5 ms throughout. It is missed.
+
+| Step | Seconds | p99 of reads / writes, ms | Longest request, ms | MB/s read |
+|---|---|---|---|---|
+| After a restart | 30 | 1.7 / 5.7 | 18 | 376 |
+| Warm | 150 and 120 | 1.2 / 2.8 and 1.3 / 2.9 | 77 | 255 and 194 |
+| One server freezes | 30 | 5.2 / 8.0 | 47 | 392 |
+| Afterwards | 60 | 5.1 / 6.9 | 18 | 232 |
+| One server is replaced | 60 | 6.2 / 20 | 177 | Not measured |
+| Its repair, which had not finished at the end | 330 | 5.5 to 6.0 / 7.4 to 8.1 | 32 | 245 to 321 |
+
+The p99 does not recover after the freeze, and the cause is not established. During the repair, the read threads take up to 14 µs per request. One guess is the reader's cap of 768 descriptors at this
+machine's file limit of 20,000: the servers had 727, 750 and 1,977 tables. No run has tested it.
 
 ### A cache that is too small
 
