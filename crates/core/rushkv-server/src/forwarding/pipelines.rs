@@ -114,6 +114,8 @@ pub(crate) struct Pipelines {
     demotion_count: u32,
     /// Whether the backlog has outlasted a flush, so that further flushes ignore it until it ends.
     pub(super) has_lasting_backlog: bool,
+    /// Whether a wait for a silence has timed out during the current burst.
+    pub(super) has_silence_timeout: bool,
 }
 
 impl Pipelines {
@@ -131,7 +133,8 @@ impl Pipelines {
     ) {
         if !has_buffered_input && !self.has_unread_input {
             let former_burst = std::mem::take(&mut self.burst_input);
-            (self.burst, self.has_lasting_backlog) = (self.burst.wrapping_add(1), false);
+            self.burst = self.burst.wrapping_add(1);
+            (self.has_lasting_backlog, self.has_silence_timeout) = (false, false);
             // A long pipeline on a slow link fills its segments.
             if self.refused_run.is_some_and(|(run, time)| {
                 run == self.run

@@ -25,6 +25,7 @@ impl Server {
         &RequestHeader { origin, partition, received_at, .. }: &RequestHeader,
         position: PipelinePosition,
     ) -> ControlFlow<Option<Wait>, bool> {
+        let is_draining = self.is_draining();
         let Some(connection) = self.clients.modify_connection(origin.connection) else {
             return Continue(true);
         };
@@ -40,10 +41,13 @@ impl Server {
             connection.pipelines.record_silence();
             return Continue(true);
         }
+        // A backlog hides every silence, so each window of parked requests would delay the exit by another timeout.
+        let is_futile = is_draining && connection.has_backlog && connection.pipelines.has_silence_timeout;
         // Other tasks that share the connection may still send a request each.
-        if self.now - received_at < silence * 7 / 5 {
+        if self.now - received_at < silence * 7 / 5 && !is_futile {
             return Break(Some(self.forwarding.begin_wait(partition)));
         }
+        connection.pipelines.has_silence_timeout = true;
         Continue(false)
     }
 

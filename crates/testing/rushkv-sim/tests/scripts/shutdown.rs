@@ -99,3 +99,24 @@ fn stopping_server_that_is_the_last_verified_member_admits_the_restarted_ones() 
     script.check_service();
     assert!(script.simulation.cluster.get_server(stopping).is_some(), "the server has exited");
 }
+
+#[test]
+fn primary_that_cannot_hand_over_waits_for_a_silence_only_once_in_a_long_pipeline() {
+    const WRITE_COUNT: usize = 400;
+    let mut script = Script::start_cluster(1, |plan| plan.tuning.max_waiting_requests = 8);
+    let primary = script.get_primary();
+    let [consumer, writer] = [(); 2].map(|()| script.open_session(primary));
+    script.send_lines(consumer, "BLPOP {q} 0");
+    script.simulation.world.write_to_server(writer, b"INCR {p}\nINCR ");
+    assert_eq!(script.read_session_text(writer), "1");
+    script.inject_fault(&MANAGERS, FaultKind::Freeze, 30_000);
+    script.inject_fault(&[primary], FaultKind::Shutdown, 30_000);
+    assert_eq!(script.read_session_text(consumer), "TRYAGAIN");
+    script.send_lines(writer, &format!("{{r}}{}", "\nINCR {r}".repeat(WRITE_COUNT - 1)));
+    script.run_for(2_000);
+    assert!(script.simulation.cluster.get_server(primary).is_none(), "the server has not exited");
+    for _ in 0..WRITE_COUNT {
+        let reply = script.read_session_text(writer);
+        assert!(reply == "TRYAGAIN" || reply == "TIMEDOUT", "{reply}");
+    }
+}
