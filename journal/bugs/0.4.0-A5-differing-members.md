@@ -23,3 +23,12 @@ recovery kept the wrong one. A copy now records its source, in its extension and
 source, and the source is no copy itself. Test: `copy_votes_against_its_source_also_after_a_restart`.
 
 **Open.** If the copy equals its source, or its source is unknown or no member, nothing shows which side is right. A forced recovery then ranks only the logs, and its preview does not show the digests.
+`known_issue_forced_recovery_can_keep_the_member_that_differs_from_a_copy_and_its_source` shows it. The other side's data is kept as a superseded replica.
+
+No ranking of today's reports is right. Let C be a copy of A, and let B differ from both. In one run A is damaged before the copy, and in the other B is damaged. Both have the same logs, origins and
+pattern of digests, and need opposite choices. A preference for A and C is right more often, because B's error has the longer period in which to occur, but it restores the original bug for forced recoveries.
+
+| Further evidence | Why it was not built |
+|---|---|
+| A comparison right after each admission of a copy | It shortens the period from up to 10 minutes to one scan, but does not remove it. Each repair would scan three replicas while the cluster is degraded |
+| A checksum of the data that each log entry updates | Each member could then check itself. Every write would have to read the value that it replaces |

@@ -1,11 +1,11 @@
 # Three of 100,000 fresh seeds fail
 
-**Found by** the swarm of commit 26e2be92, from seed 270110000 on. Two are open, and have no test, because a seed does not outlast a change of the product.
+**Found by** the swarm of commit 26e2be92, from seed 270110000 on. The two outages have their own reports.
 
 | Seed | Violation | What is known |
 |---|---|---|
-| 270133072 | `admin init` does not finish | A manager loses its disk 0.3 s after the first election, and the others restart. All three verify their logs at 6.5 s, and no leader follows. 301d2af5 has the same trace |
-| 270156482 | A recoverable partition has no service for 10 s | Not examined. 301d2af5 fails too |
+| 270133072 | `admin init` does not finish | [The simulated operator missed a necessary rebuild](0.5.0-init-waits-for-lost-servers.md) |
+| 270156482 | A recoverable partition has no service for 10 s | [A long pipeline delayed the exit of the only spare server](0.5.0-long-pipeline-delays-an-exit.md) |
 
 Seed 270172429 reported a confirmed item that no client had received, and so did seed 11498 of CI. The oracle was wrong: both timelines show the reply. A forced recovery commits the end of its log again, and the ledger counted one
 receipt's confirmation twice. It now counts each receipt once, and both seeds pass with unchanged traces. The first guess, that the recovery had removed the reply from the history, changed nothing.

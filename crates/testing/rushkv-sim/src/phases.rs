@@ -87,12 +87,13 @@ impl Simulation {
         self.run_until(end_time)?;
         self.injector.end_fault_phase(&mut self.world);
         if !is_created {
-            // Managers that have not started yet show no need for a rebuild.
+            // Managers that have not started yet show no need for a rebuild, and neither does an old disk before its server runs.
             self.wait_until(self.world.now + SERVICE_DEADLINE, |simulation| {
-                simulation
-                    .cluster
-                    .get_managers()
-                    .any(|machine| simulation.cluster.get_manager(machine).is_some())
+                let Self { cluster, injector, .. } = &*simulation;
+                let is_decided =
+                    |machine| !injector.has_old_disk(machine) || cluster.get_replicator(machine).is_some();
+                cluster.get_managers().any(|machine| cluster.get_manager(machine).is_some())
+                    && cluster.get_servers().all(is_decided)
             })?;
             self.rebuild_unverifiable_managers()?;
             self.create_cluster(plan, machine_count)?;

@@ -101,7 +101,8 @@ impl LeaderlessHandler {
                 self.initialize_cluster(consensus, partition_count, server_count, now)
             }
             Ok(AdminRequest::Init { .. }) if is_forming || is_stuck => AdminReply::Pending {
-                message: "waiting for the managers to elect a leader and join it".to_owned(),
+                message: (obstacle.filter(|_| is_stale_leader))
+                    .unwrap_or_else(|| "waiting for the managers to elect a leader and join it".to_owned()),
             },
             // This manager may be the one that runs the survey, and could not store its result.
             Ok(AdminRequest::RecoverManagers(_))

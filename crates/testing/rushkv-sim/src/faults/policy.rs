@@ -41,7 +41,7 @@ impl Injector {
     }
 
     /// Returns whether `machine` has been given an old disk on which the cluster still depends.
-    pub(super) fn has_old_disk(&self, machine: Endpoint) -> bool {
+    pub(crate) fn has_old_disk(&self, machine: Endpoint) -> bool {
         self.machines[machine].unrepaired_loss.is_some_and(|loss| loss.kind == DataLoss::OldDisk)
     }
 

@@ -230,6 +230,25 @@ fn list_supersessions(script: &Script, machine: Endpoint) -> Vec<SupersessionRea
 }
 
 #[test]
+fn admin_init_names_the_servers_that_restarted_managers_wait_for() {
+    let mut script = Script::start_cluster(1, |_| {});
+    script.inject_fault(&script.get_members()[1..], CRASH, 600_000);
+    script.inject_fault(&MANAGERS, POWER_LOSS, 50);
+    let (gateway, request) =
+        (script.get_primary(), AdminRequest::Init { partition_count: 1, server_count: 3 });
+    script.run_for(2_000);
+    let (_, scope) = script.simulation.get_injector();
+    let ticket = scope.operator.send_request(scope.world, gateway, &request);
+    script.wait_until(|script| script.simulation.operator.is_finished(ticket));
+    let (_, scope) = script.simulation.get_injector();
+    let reply = scope.operator.take_result(scope.world, ticket).unwrap();
+    assert!(
+        matches!(&reply, AdminReply::Pending { message } if message.contains("more than half of the servers")),
+        "{reply:?}"
+    );
+}
+
+#[test]
 fn server_of_an_abandoned_history_supersedes_its_replica_and_rejoins() {
     run_script(|script| {
         script.run_rollback_phase(Rollback::AllButOneServer);
@@ -351,6 +370,32 @@ fn copy_is_no_vote_for_its_source_until_three_members_have_agreed() {
         assert_eq!(has_open_primary(&script), is_verified);
         assert_eq!(list_supersessions(&script, outlier).len(), usize::from(is_verified));
     }
+}
+
+#[test]
+#[should_panic(expected = "the recovery has kept the wrong member")]
+fn known_issue_forced_recovery_can_keep_the_member_that_differs_from_a_copy_and_its_source() {
+    let mut script = Script::start_cluster(1, |plan| plan.tuning.checkpoint_interval_ms = 100);
+    let members @ [source, outlier, copy] = script.get_members();
+    script.run_load(500);
+    script.run_for(1_000);
+    script.inject_fault(&[copy], POWER_LOSS, 50);
+    script.simulation.world.machines[copy].device = Device::default();
+    script.run_for(2_000);
+    script.simulation.wait_for_health().unwrap();
+    script.inject_fault(&[source], FaultKind::Freeze, 300);
+    script.execute_command("SET {s}:key 1");
+    script.wait_until(|script| script.list_members().len() == 3);
+    assert_eq!(script.get_primary(), outlier);
+    script.simulation.ignore_replicas();
+    corrupt_replica(&mut script, outlier);
+    verify_partition(&mut script);
+    script.inject_fault(&members, CRASH, 100);
+    script.assert_throughout(4_000, |script| !has_open_primary(script));
+    script.simulation.is_data_loss_permitted = true;
+    let reply = script.simulation.force_recovery(Vec::new()).unwrap();
+    assert!(matches!(reply, Ok(AdminReply::Recovery { is_applied: true, .. })), "{reply:?}");
+    assert_ne!(script.get_primary(), outlier, "the recovery has kept the wrong member");
 }
 
 #[test]
