@@ -10,6 +10,7 @@ Each file records one design decision: the problem, the options with their figur
 - [Log replicas](log-replicas.md)
 - [What proves that a recovery loses nothing](recovery-evidence.md)
 - [Histories have identities](history-identities.md)
+- [Which long waits safety needs](necessary-waits.md)
 - [Superseded replicas](superseded-replicas.md)
 - [Repairing a damaged table](damaged-tables.md)
 - [An address is not an identity](identity.md)
