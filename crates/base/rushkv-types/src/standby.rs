@@ -253,6 +253,8 @@ pub struct TransferDetails {
     pub has_full_disk: bool,
     /// The data has only the requested [`PayloadRange`] of this payload.
     pub whole_payload: Option<UploadId>,
+    /// The record is active, sealed or empty, and [`InactivePartitions`] still says the opposite.
+    pub is_map_outdated: bool,
 }
 
 impl Extension for TransferDetails {

@@ -31,6 +31,8 @@ const DOWNLOAD_BUDGET_FACTOR: u64 = 32;
 const MIN_PART_BYTES: u32 = 4 << 10;
 /// A switchover is cancelled if the standby does not have the whole log this long after the seal.
 const SEAL_TIMEOUT: Duration = Duration::from_secs(5);
+/// The time between two calls while the managers have not recorded a change of activity.
+const MAP_POLL_INTERVAL: Duration = Duration::from_millis(5);
 
 /// The copies that an attachment may delete.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -401,7 +403,9 @@ impl Agent {
     /// Returns the side whose status must be read before any step.
     fn find_outdated_side(&self, task: &Task) -> Option<Side> {
         let is_outdated = |&side: &Side| {
-            task.pair.get_status(side).is_none()
+            // Until the managers know of the attachment, a forced recovery would make the standby active.
+            let is_attaching = matches!(self.goal, Goal::Attach { side: standby, .. } if standby == side);
+            task.pair.get_status(side).is_none_or(|status| is_attaching && status.details.is_map_outdated)
                 || self.goal == Goal::Replicate
                     && task.last_step_at - task.status_times[side as usize] >= STATUS_LIFETIME
         };
@@ -527,7 +531,8 @@ impl Agent {
                 return self.timers.push(Reverse((now + settings.poll_interval, partition)));
             }
         };
-        self.timers.push(Reverse((now, partition)));
+        let delay = if status.details.is_map_outdated { MAP_POLL_INTERVAL } else { Duration::ZERO };
+        self.timers.push(Reverse((now + delay, partition)));
         let whole_payload = status.details.whole_payload;
         let record = task.pair.0[side as usize].insert(status).record.as_ref();
         match write {
@@ -627,7 +632,10 @@ impl Task {
         self.write = self.pair.store_data(side, data).map(|write| (Box::new(write), 0));
         if self.write.is_none() {
             self.last_error = None;
-            self.forget_other_status(side);
+            // A call to a distant standby would lengthen the pause of the switchover.
+            if !self.pair.has_unrecorded_seal(side) {
+                self.forget_other_status(side);
+            }
         }
     }
 }

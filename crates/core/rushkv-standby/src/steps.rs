@@ -122,6 +122,9 @@ impl PairStatus {
             ),
             (TransferData::Log(payload, position), role) => {
                 let is_at_end = position.cursor.entry == self.get_status(source_side)?.cursor.entry;
+                if is_at_end && self.has_unrecorded_seal(source_side) {
+                    return None;
+                }
                 let new_role = match source.role {
                     Role::Sealed if is_at_end && source.generation == generation => Role::Drained(position),
                     // The end of the log, as read after the last page, follows every write in a page.
@@ -142,13 +145,21 @@ impl PairStatus {
         })
     }
 
+    /// Returns whether `side` is sealed, but a forced recovery could still make it active, because its managers do not know that.
+    pub(crate) fn has_unrecorded_seal(&self, side: Side) -> bool {
+        self.find_record(side).is_some_and(|record| record.role == Role::Sealed)
+            && self.get_status(side).is_some_and(|status| status.details.is_map_outdated)
+    }
+
     /// Returns the seal of the side other than `side`, if that follows it.
     pub(crate) fn seal_source(&self, side: Side) -> Option<Write> {
         let source_side = self.find_source().filter(|&source_side| source_side != side)?;
         let generation = self.find_record(source_side)?.generation;
         let is_followed =
             self.get_state() == PairState::Following && self.find_record(side)?.generation == generation;
-        self.build_write(source_side, generation, Role::Sealed).filter(|_| is_followed)
+        // Otherwise a late report of the activation could replace an entry of the map that seems to record this seal.
+        let is_recorded = !self.get_status(source_side)?.details.is_map_outdated;
+        self.build_write(source_side, generation, Role::Sealed).filter(|_| is_followed && is_recorded)
     }
 
     /// Returns the next write of the forced activation of `side`. It first deletes an incomplete copy.

@@ -30,6 +30,8 @@ struct Cluster {
     payload: Vec<u8>,
     /// The parts that it has received.
     upload: Vec<u8>,
+    /// The number of further replies with a record, after which its managers have recorded that.
+    outdated_reply_count: u32,
 }
 
 impl Cluster {
@@ -68,6 +70,10 @@ impl Cluster {
             }
             _ => {}
         }
+        if status.record.is_some() && self.outdated_reply_count > 0 {
+            self.outdated_reply_count -= 1;
+            status.details.is_map_outdated = self.outdated_reply_count > 0;
+        }
         let message = encode_extended(&TransferReply { status: status.clone(), data }, &status.details);
         ReplyWriter::new(&mut reply, Protocol::Resp2).write_bulk(message);
         Ok(reply)
@@ -93,6 +99,7 @@ impl Model {
             refuses_payloads: false,
             payload: Vec::new(),
             upload: Vec::new(),
+            outdated_reply_count: 0,
         }));
         model.run_goal([EAST, WEST], ATTACH).unwrap();
         assert_eq!(model.replicate_pair([EAST, WEST]).get_state(), PairState::Following);
@@ -252,7 +259,8 @@ fn switchover_to_a_full_disk_is_refused_before_the_seal() {
 
 #[test]
 fn switchover_that_cannot_end_is_cancelled() {
-    let faults: [fn(&mut Model); 3] = [
+    let faults: [fn(&mut Model); 4] = [
+        |model| model.0[EAST].status.details.is_map_outdated = true,
         |model| model.0[WEST].status.details.has_full_disk = true,
         |model| model.0[WEST].refuses_payloads = true,
         |model| model.0[EAST].gap = Some(LogGap::Trimmed),
@@ -266,6 +274,35 @@ fn switchover_that_cannot_end_is_cancelled() {
         model.run_agent([EAST, WEST], goal, |model| model.is_active(EAST));
         assert!(model.is_active(EAST) && model.get_role(WEST).get_position().is_some(), "{goal:?}");
     }
+}
+
+#[test]
+fn switchover_starts_only_once_the_managers_know_that_the_source_is_active() {
+    let mut model = Model::new();
+    model.0[EAST].status.details.is_map_outdated = true;
+    model.run_agent([EAST, WEST], SWITCH, |model| !model.is_active(EAST));
+    assert!(model.is_active(EAST));
+    model.0[EAST].status.details.is_map_outdated = false;
+    model.run_goal([EAST, WEST], SWITCH).unwrap();
+    assert!(model.is_active(WEST));
+}
+
+#[test]
+fn attachment_ends_only_once_the_managers_know_that_the_standby_is_inactive() {
+    let mut model = Model::new();
+    model.0[NORTH].outdated_reply_count = 100;
+    model.run_goal([EAST, NORTH], ATTACH).unwrap();
+    assert!(!model.0[NORTH].status.details.is_map_outdated && model.0[NORTH].outdated_reply_count == 0);
+}
+
+#[test]
+#[should_panic(expected = "a forced recovery could activate the former side")]
+fn known_issue_supersession_ends_before_the_managers_know_of_it() {
+    let mut model = Model::new();
+    model.run_goal([EAST, WEST], PROMOTE).unwrap();
+    model.0[EAST].outdated_reply_count = 100;
+    model.run_goal([EAST, WEST], Goal::Supersede(Side::First)).unwrap();
+    assert_eq!(model.0[EAST].outdated_reply_count, 0, "a forced recovery could activate the former side");
 }
 
 #[test]

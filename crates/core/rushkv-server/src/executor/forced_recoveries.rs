@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use rushkv_store::{Call, Ticket};
-use rushkv_types::standby::{ActivityChanges, InactivePartitions};
+use rushkv_types::standby::{ActivityChanges, ControlRecord, InactivePartitions, Role};
 use rushkv_types::{Epoch, FeatureVersion, PartitionId};
 
 use crate::Server;
@@ -44,12 +44,27 @@ impl Server {
             && InactivePartitions::read_from(self.replicator.get_map()).0.contains(&partition)
     }
 
+    /// Only a cluster that has retained its log can belong to a pair.
+    fn may_report_activity(&self) -> bool {
+        self.replicator.get_feature_version() >= FeatureVersion::V2
+            && self.replicator.get_retention_policy().is_some()
+    }
+
+    /// Returns [`rushkv_types::standby::TransferDetails::is_map_outdated`] for the `record` of `partition`.
+    pub(crate) fn is_activity_unrecorded(&self, partition: PartitionId, record: &ControlRecord) -> bool {
+        // No step waits in the other roles, whose frequent calls thus need not decode the list.
+        let is_inactive = match record.role {
+            Role::Active(_) => false,
+            Role::Sealed | Role::Empty => true,
+            _ => return false,
+        };
+        self.may_report_activity()
+            && is_inactive != InactivePartitions::read_from(self.replicator.get_map()).0.contains(&partition)
+    }
+
     /// Tells the managers which primaries of this server have become active or inactive.
     pub(crate) fn report_activity_changes(&mut self) {
-        // Only a cluster that has retained its log can belong to a pair.
-        if self.replicator.get_feature_version() < FeatureVersion::V2
-            || self.replicator.get_retention_policy().is_none()
-        {
+        if !self.may_report_activity() {
             return;
         }
         let recorded = InactivePartitions::read_from(self.replicator.get_map()).0;

@@ -288,6 +288,12 @@ impl Server {
         record: Option<ControlRecord>,
         history: ControlHistory,
     ) -> TransferStatus {
+        let is_map_outdated =
+            record.as_ref().is_some_and(|each| self.is_activity_unrecorded(partition, each));
+        // A switchover waits for the report, and the next sweep is up to 50 ms away.
+        if is_map_outdated {
+            self.report_activity_changes();
+        }
         let map = self.replicator.get_map();
         let stores =
             map.partitions[partition].iter_members().filter_map(|member| map.stores.get(&member.store));
@@ -303,6 +309,7 @@ impl Server {
             has_retention: self.replicator.get_retention_policy().is_some_and(|policy| policy.log.is_some()),
             details: TransferDetails {
                 whole_payload: None,
+                is_map_outdated,
                 history,
                 has_full_disk: self.replicator.find_full_member(partition).is_some(),
             },

@@ -2,14 +2,16 @@
 //!
 //! 1. A side whose record has a position has exactly the keys that the other side had there, including the hidden ones.
 //! 2. Without a promotion, at most one side is active.
+//! 3. A switchover activates a side only after the map of the sealed one has listed the partition as inactive.
 
 use rushkv_commands::{Change, Keyspace, MutationBuffer};
 use rushkv_store::{CONTROL_KEY, MemoryEngine, apply_payloads, iter_entry_mutations, read_transfer_page};
-use rushkv_types::standby::{ControlRecord, Role, decode_message};
+use rushkv_types::standby::{Activation, ControlRecord, InactivePartitions, Role, decode_message};
 use rushkv_types::storage::{Engine, WriteBatch, is_continued_payload};
 use rushkv_types::{PartitionId, ReplicaId};
 
 use super::remote::Clusters;
+use crate::Simulation;
 use crate::report::{Violation, ViolationKind};
 
 const REPLICA: ReplicaId = ReplicaId(1);
@@ -73,6 +75,8 @@ struct SideRecord {
     /// At the position of the other side.
     source: Mirror,
     record: Option<ControlRecord>,
+    /// Whether a node's map has listed the partition as inactive since the record is sealed.
+    has_recorded_seal: bool,
 }
 
 pub(super) struct StandbyOracle {
@@ -109,6 +113,20 @@ impl StandbyOracle {
                 check_side(sides, index, logs)
                     .map_err(|message| create_violation(ViolationKind::State, message))?;
             }
+            for index in 0..2 {
+                let find_record = |index: usize| sides[index].record.as_ref();
+                let seal = find_record(index).filter(|record| record.role == Role::Sealed);
+                let has_switched = seal.zip(find_record(1 - index)).is_some_and(|(seal, other)| {
+                    matches!(other.role, Role::Active(Activation::Switchover(_)))
+                        && other.generation == seal.generation + 1
+                });
+                sides[index].has_recorded_seal = seal.is_some()
+                    && (sides[index].has_recorded_seal || is_listed_as_inactive(clusters[index], partition));
+                if has_switched && !sides[index].has_recorded_seal {
+                    let message = format!("the map of the sealed side {index} has not listed it as inactive");
+                    return Err(create_violation(ViolationKind::State, message));
+                }
+            }
             let is_active = |side: &SideRecord| {
                 side.record.as_ref().is_some_and(|record| matches!(record.role, Role::Active(_)))
             };
@@ -120,6 +138,13 @@ impl StandbyOracle {
         }
         Ok(())
     }
+}
+
+fn is_listed_as_inactive(Simulation { cluster, .. }: &Simulation, partition: PartitionId) -> bool {
+    let managers = cluster.get_managers().filter_map(|machine| Some(cluster.get_manager(machine)?.get_map()));
+    let servers =
+        cluster.get_servers().filter_map(|machine| Some(cluster.get_replicator(machine)?.get_map()));
+    managers.chain(servers).any(|map| InactivePartitions::read_from(map).0.contains(&partition))
 }
 
 fn check_side(sides: &mut [SideRecord; 2], index: usize, logs: [&[Vec<u8>]; 2]) -> Result<(), String> {
