@@ -18,4 +18,4 @@
   `search_finds_the_same_matches_as_lua`.
 - **Cost:** `table.insert`, `table.remove` and `table.sort` pass through Lua code, and count more instructions. Still open: the script with
   similar strings is refused after 4 s, and then frees its partition. Only a patched `lstring.c` cures that. The `lua-src` crate offers no
-  way to patch or locate its sources, so it takes a copy of Lua in this repository (`known_issue_similar_long_strings_have_equal_hashes`).
+  way to patch or locate its sources, so it takes a copy of Lua in this repository. It was [fixed later](0.4.0-X2-similar-lua-strings.md) without one.

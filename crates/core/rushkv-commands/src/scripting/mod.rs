@@ -18,6 +18,7 @@ mod msgpack;
 mod patterns;
 mod publishers;
 mod slot_probe;
+mod string_table;
 
 use std::cell::RefCell;
 use std::sync::Arc;

@@ -167,11 +167,9 @@ fn many_compilations_move_a_transaction_to_a_job() {
     assert_eq!((partition.run_lines(&lines, &[]).as_str(), partition.round_count), ("*4 :0 :1 :2 :3", 1));
 }
 
-/// Lua 5.1 hashes at most 32 bytes of a string, so the time to create strings that differ only in other bytes is
-/// quadratic. The order of a table's keys reveals their hashes.
+/// The time to create strings with equal hashes is quadratic. The order of a table's keys reveals their hashes.
 #[test]
-#[should_panic(expected = "the hashes ignore the id")]
-fn known_issue_similar_long_strings_have_equal_hashes() {
+fn similar_long_strings_have_different_hashes() {
     let list_key_order = |first_id| {
         let source = format!(
             "local indexes, order = {{}}, {{}}
