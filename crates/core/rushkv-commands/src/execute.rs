@@ -122,7 +122,7 @@ pub struct RequestOptions<'a> {
     pub writes_receipt: bool,
     /// Without it, a script is refused.
     pub scripts: Option<ScriptAccess<'a>>,
-    /// The buffer that holds all arguments, if a job can share it instead of copying them.
+    /// The buffer that holds all arguments, if a job can share it instead of copying them. Its commands, if any, are those of the request.
     pub buffer: Option<&'a SharedBuffer>,
     /// The error for a command or transaction that [may add data](Command::may_add_data), while a disk is full. A
     /// retry whose reply is stored still gets that reply.
@@ -265,6 +265,8 @@ pub(crate) struct Execution<'a> {
     pub(crate) reply: ReplyWriter<'a>,
     reply_offset: usize,
     mutations: &'a mut MutationBuffer,
+    /// The start of the mutations of the running transaction or script.
+    transaction_offset: MutationMark,
 }
 
 impl<'a> Execution<'a> {
@@ -288,6 +290,7 @@ impl<'a> Execution<'a> {
             reply,
             reply_offset,
             mutations,
+            transaction_offset: MutationMark::default(),
         }
     }
 
@@ -298,6 +301,7 @@ impl<'a> Execution<'a> {
         seed: u64,
     ) -> std::result::Result<(), Abort> {
         self.overlay.absorb_mutations(self.mutations)?;
+        self.overlay.compact_mutations(self.mutations, self.transaction_offset)?;
         self.environment.seed = seed;
         self.run_command(command, true)
     }
@@ -431,6 +435,7 @@ impl<'a> Execution<'a> {
             return Ok(());
         }
         self.reply.write_array_header(commands.len());
+        self.transaction_offset = self.mutations.mark_offset();
         let mut random = Random::new(self.environment.seed);
         for &command in commands {
             match self.run_next_command(command, random.draw_u64()) {

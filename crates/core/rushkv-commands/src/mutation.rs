@@ -4,6 +4,7 @@
 //! A mutation is a tag byte, the key unless the tag says that it repeats, and the operands. Integers and the
 //! lengths of byte strings are LEB128. A container of these bytes stores [`MUTATION_FORMAT_VERSION`].
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use rushkv_types::Version;
@@ -232,6 +233,31 @@ impl MutationBuffer {
         self.bytes.extend_from_slice(&other.bytes);
         self.is_version_reported |= other.is_version_reported;
         self.last_name = None;
+    }
+
+    /// Removes each string from `start` on whose key gets another string as its next change.
+    #[cold]
+    pub(crate) fn remove_superseded_strings(&mut self, start: MutationMark) {
+        if start.byte_count < self.receipt_range.end {
+            return;
+        }
+        let (mut last_indexes, mut superseded_indexes) = (BTreeMap::new(), BTreeSet::new());
+        for (index, Mutation { key, change }) in self.iter_from(start).enumerate() {
+            match change {
+                Change::PutHeader(header) if header.object_type == ObjectType::String => {
+                    superseded_indexes.extend(last_indexes.insert(key, index))
+                }
+                _ => _ = last_indexes.remove(&key),
+            }
+        }
+        let mut remaining = Self::default();
+        for (index, Mutation { key, change }) in self.iter_from(start).enumerate() {
+            if !superseded_indexes.contains(&index) {
+                remaining.push_change(key, change);
+            }
+        }
+        self.bytes.truncate(start.byte_count);
+        self.append_mutations(remaining);
     }
 
     /// Returns the size that counts toward the limits of a write. The limit of a pop's reply bounds its receipt instead.

@@ -16,6 +16,10 @@ use crate::view::{ElementScan, ElementVisitor, Header, Key, MemoryObserver, Miss
 const WORK_UNITS_PER_LOOKUP: u64 = 4;
 /// With fewer changed elements, a scan does not record the range that it found empty.
 const MIN_CHANGES_FOR_EMPTY_RANGE: usize = 4;
+/// The size of the superseded strings at which they are removed from the mutations.
+const MAX_SUPERSEDED_BYTES: usize = 4 << 20;
+/// The bytes of mutations that are copied in the time of one work unit.
+const COPIED_BYTES_PER_WORK_UNIT: usize = 128;
 
 /// The changes to one key.
 #[derive(Default)]
@@ -51,12 +55,19 @@ pub(crate) struct Overlay<'a> {
     objects: [BTreeMap<Vec<u8>, ChangedObject>; 2],
     /// The offset in the mutation buffer up to which `objects` reflects it.
     absorbed_offset: MutationMark,
+    /// The size of the absorbed strings that later ones have replaced.
+    superseded_bytes: usize,
 }
 
 impl<'a> Overlay<'a> {
     #[inline]
     pub(crate) fn new(base: &'a dyn View) -> Self {
-        Self { base, objects: Default::default(), absorbed_offset: MutationMark::default() }
+        Self {
+            base,
+            objects: Default::default(),
+            absorbed_offset: MutationMark::default(),
+            superseded_bytes: 0,
+        }
     }
 
     pub(crate) fn get_base(&self) -> &'a dyn View {
@@ -86,6 +97,9 @@ impl<'a> Overlay<'a> {
             };
             match mutation.change {
                 Change::PutHeader(header) => {
+                    if header.object_type == ObjectType::String {
+                        self.superseded_bytes += object.header.len();
+                    }
                     object.header.clear();
                     header.encode_into(&mut object.header);
                 }
@@ -102,6 +116,22 @@ impl<'a> Overlay<'a> {
             }
         }
         self.absorbed_offset = mutations.mark_offset();
+        Ok(())
+    }
+
+    /// Removes the superseded strings from `start` on if they are large, so that they count toward no limit. All `mutations`
+    /// must have been absorbed, and later marks become invalid.
+    #[inline]
+    pub(crate) fn compact_mutations(
+        &mut self,
+        mutations: &mut MutationBuffer,
+        start: MutationMark,
+    ) -> Result<(), Miss> {
+        if self.superseded_bytes >= MAX_SUPERSEDED_BYTES {
+            self.charge_work((mutations.as_bytes().len() / COPIED_BYTES_PER_WORK_UNIT) as u64)?;
+            mutations.remove_superseded_strings(start);
+            (self.superseded_bytes, self.absorbed_offset) = (0, mutations.mark_offset());
+        }
         Ok(())
     }
 

@@ -55,7 +55,8 @@ fn oversized_output_refuses_the_whole_request() {
     partition.run_line("SETRANGE k 8000000 v");
     let reply = partition.run_lines(&["SET j 1", "MGET k k k k k k k k k"], &[]);
     assert!(reply.starts_with("-ERR reply size of") && reply.ends_with("limit of 67108864 bytes"), "{reply}");
-    let reply = partition.run_lines(&["APPEND k v"; 7], &[]);
+    let lines = ["k", "a", "b", "c", "d", "e", "f"].map(|key| format!("SETRANGE {key} 8000001 v"));
+    let reply = partition.run_lines(&lines.each_ref().map(String::as_str), &[]);
     assert!(reply.starts_with("-ERR write size of") && reply.ends_with("limit of 50331648 bytes"), "{reply}");
     partition.check_script(&[("EXISTS j", ":0"), ("STRLEN k", ":8000001")]);
     partition.run_line(&format!("SADD t {}", "m".repeat(1000)));
@@ -135,9 +136,16 @@ fn restore_reserves_memory_for_its_decoded_payload() {
 }
 
 #[test]
-#[should_panic(expected = "exceeds the limit of 50331648 bytes")]
-fn known_issue_each_append_of_a_transaction_counts_the_whole_string() {
+fn repeated_changes_of_a_string_count_once() {
     let (mut partition, line) = (Partition::default(), format!("APPEND key {}", "v".repeat(100)));
-    let reply = partition.run_lines(&[line.as_str(); 1100], &[]);
-    assert_eq!(partition.run_line("STRLEN key"), ":110000", "the reply to EXEC is {reply}");
+    partition.work_limit = Some(16_384);
+    let mut lines = vec![line.as_str(); 1100];
+    lines.splice(1..1, ["SET other 1", "DEL other", "SADD other member", "SET deleted 1", "DEL deleted"]);
+    assert!(partition.run_lines(&lines, &[]).ends_with(":110000"));
+    assert_eq!(partition.round_count, 1, "the copies must move the transaction to a job");
+    partition.check_script(&[("STRLEN key", ":110000"), ("SCARD other", ":1"), ("EXISTS deleted", ":0")]);
+
+    let source = "for i = 1, 20 do redis.call('SETRANGE', KEYS[1], 4000000 + i, 'v') redis.call('EXPIRE', KEYS[1], i) end";
+    partition.run_command(&["EVAL", source, "1", "key"].map(str::as_bytes), None);
+    partition.check_script(&[("STRLEN key", ":4000021"), ("TTL key", ":20")]);
 }
