@@ -49,6 +49,8 @@ use self::tables::{TableOrigin, TableReader};
 
 /// [`Engine::scan_until_deletions`] skips this many entries in a row, which takes about a millisecond.
 const MAX_SKIPPED_ENTRIES: u64 = 4_096;
+/// The text of `EDQUOT`, for which RocksDB has no error code.
+const QUOTA_MESSAGE: &str = "Disk quota exceeded";
 
 /// The settings of a [`RocksEngine`].
 #[derive(Clone, Copy, Debug)]
@@ -254,7 +256,7 @@ fn convert_io_error(error: io::Error) -> StorageError {
 fn convert_error(error: rust_rocksdb::Error) -> StorageError {
     let is_damage = damage::is_damage(&error);
     let message = error.into_string();
-    if message.contains("No space left on device") || message.contains("Disk quota exceeded") {
+    if message.contains("No space left on device") || message.contains(QUOTA_MESSAGE) {
         StorageError::NoSpace
     } else if is_damage {
         StorageError::DamagedTable(message)

@@ -7,13 +7,15 @@
 use std::path::PathBuf;
 
 use rushkv_types::storage::{PartSource, StorageError, StorageResult};
-use rust_rocksdb::event_listener::{BackgroundErrorStatus, DBBackgroundErrorReason, EventListener};
+use rust_rocksdb::event_listener::{
+    BackgroundErrorStatus, DBBackgroundErrorReason, EventListener, MutableStatus,
+};
 use rust_rocksdb::{DBCompressionType, IngestExternalFileOptions, Options};
 
 use super::shards::{LEVEL_COUNT, Table};
 use super::table_file::WRITEBACK_BYTES;
 use super::table_writer::{StagingFiles, TableOutput, write_tables};
-use super::{EngineSettings, RocksEngine, convert_error, lock_mutex};
+use super::{EngineSettings, QUOTA_MESSAGE, RocksEngine, convert_error, lock_mutex};
 
 /// A shard has about this fraction of all tables. A split rewrites it, so the first large write reaches this count.
 const SHARD_COUNT: u64 = 32;
@@ -39,8 +41,13 @@ impl RocksEngine {
         drop(files);
         if result == Err(StorageError::NoSpace) {
             // A compaction or a manifest write that ran out of space stops all writes until this succeeds.
-            if let Err(error) = self.database.resume() {
-                tracing::debug!(%error, "the engine cannot resume writes yet");
+            match self.database.resume() {
+                // RocksDB regards this as fatal, so only a restart resumes the writes.
+                Err(error) if error.as_ref().contains(QUOTA_MESSAGE) => {
+                    return Err(StorageError::Io(error.into_string()));
+                }
+                Err(error) => tracing::debug!(%error, "the engine cannot resume writes yet"),
+                Ok(()) => {}
             }
         }
         result
@@ -104,6 +111,16 @@ impl EngineSettings {
 struct ManualRecovery;
 
 impl EventListener for ManualRecovery {
+    /// An exceeded quota would stop all writes for good, although a compaction without its output has changed nothing.
+    fn on_background_error(&self, reason: DBBackgroundErrorReason, status: MutableStatus) {
+        if matches!(reason, DBBackgroundErrorReason::KCompaction)
+            && let Err(error) = status.result()
+            && error.as_ref().contains(&format!(".sst: {QUOTA_MESSAGE}"))
+        {
+            status.reset();
+        }
+    }
+
     fn on_error_recovery_begin(
         &self,
         _: DBBackgroundErrorReason,

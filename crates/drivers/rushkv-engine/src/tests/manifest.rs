@@ -108,3 +108,28 @@ fn a_missing_table_of_a_successful_write_is_not_rolled_back() {
     let result = open_engine(directory.path()).and_then(|engine| engine.get_value(&key));
     assert!(matches!(result, Err(StorageError::DamagedTable(_))), "{result:?}");
 }
+
+#[test]
+fn writes_resume_or_fail_the_store_after_a_compaction_has_exceeded_the_quota() {
+    let key = build_key(1, &[]);
+    for skipped_count in 0.. {
+        let directory = tempfile::tempdir().unwrap();
+        let engine = open_engine(directory.path()).unwrap();
+        (0..12).for_each(|value| write_value(&engine, &key, &[value]).unwrap());
+        let compactor = engine.get_compactor();
+        let job = compactor.start_job().unwrap();
+        let fault = SyncFault { skipped_count, failed_count: u64::MAX, errno: libc::EDQUOT };
+        let ((), has_failed) = run_with_fault(fault, || compactor.finish_job(&job, compactor.run_job(&job)));
+        let result = write_value(&engine, &key, b"new");
+        // The first sync is that of the output.
+        let may_fail = skipped_count > 0 && matches!(result, Err(StorageError::Io(_)));
+        assert!(result.is_ok() || may_fail, "{fault:?}: {result:?}");
+        drop(engine);
+        let value = open_engine(directory.path()).unwrap().get_value(&key).unwrap().unwrap();
+        assert_eq!(value, if result.is_ok() { &b"new"[..] } else { &[11] }, "{fault:?}");
+        if !has_failed {
+            assert!(skipped_count >= 2, "a compaction syncs its output and the MANIFEST");
+            break;
+        }
+    }
+}
