@@ -5,4 +5,4 @@
 - **Fix:** the free space is the smaller of that and the free space of `engine/`, to which `RESERVE` adds nothing.
 - **Rejected:** the same for `log/`. Its volume may rightly be smaller than the working space, and would count as full for ever.
 - **Test:** `full_volume_of_the_tables_makes_the_disk_full`.
-- **Open:** `known_issue_full_volume_of_the_log_goes_unnoticed`. A separate `engine/` has no reserve against other programs.
+- **Open:** a separate `engine/` has no reserve against other programs. The volume of the log has [its own file](0.4.0-U3-log-outgrows-its-space.md).

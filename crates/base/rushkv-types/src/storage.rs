@@ -60,7 +60,7 @@ pub trait Disk {
 }
 
 /// How close the disk of a server is to being full.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum SpaceLevel {
     /// There is room to grow.
     #[default]
@@ -80,6 +80,9 @@ pub struct DiskSpace {
     pub free_bytes: Option<u64>,
     /// The size of the tables at which the disk would be full, or `None` likewise. Compactions do not change it.
     pub capacity_bytes: Option<u64>,
+    /// The most bytes that the log may write between its oldest needed position and its end, or `None` likewise. It is not reported.
+    #[serde(skip)]
+    pub max_log_bytes: Option<u64>,
 }
 
 /// Identifies a point-in-time view of the engine. It does not survive a restart.

@@ -74,6 +74,7 @@ pub struct Log {
     pending_location: BatchLocation,
     idle_buffer: Vec<u8>,
     in_flight_bytes: usize,
+    submitted_bytes: u64,
     synced_batch: BatchNumber,
     is_out_of_space: bool,
 }
@@ -98,6 +99,7 @@ impl Log {
             pending_location: location,
             idle_buffer: Vec::new(),
             in_flight_bytes: 0,
+            submitted_bytes: 0,
             synced_batch: 0,
             is_out_of_space: false,
         };
@@ -158,6 +160,7 @@ impl Log {
         let buffer = std::mem::replace(&mut self.pending, std::mem::take(&mut self.idle_buffer));
         self.pending.resize(HEADER_BYTES, 0);
         self.in_flight_bytes = payload_bytes;
+        self.submitted_bytes += end_offset - location.offset;
         self.state = WriterState::Writing;
         BatchWrite { location, next_segment, payload_bytes, buffer }.submit_write(host);
     }
@@ -220,6 +223,12 @@ impl Log {
     #[inline]
     pub fn get_unsynced_bytes(&self) -> usize {
         self.in_flight_bytes + self.get_pending_bytes()
+    }
+
+    /// Returns the space that this run has used in its segments, with the padding of each batch. A trim does not lower it.
+    #[inline]
+    pub fn get_appended_bytes(&self) -> u64 {
+        self.submitted_bytes + self.get_pending_bytes() as u64
     }
 
     #[inline]

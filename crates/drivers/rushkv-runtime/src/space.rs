@@ -23,6 +23,12 @@ const RESERVE_FILE_NAME: &str = "RESERVE";
 const MIN_WORKING_BYTES: u64 = 32 << 20;
 /// The reserve file, and the measured size of the data, change in steps of this size.
 const STEP_BYTES: u64 = 4 << 20;
+/// The needed part of the log may take this fraction of its files and the free space. The rest is for spare segments, and for the
+/// tables of its checkpoint.
+const LOG_SPACE_DIVISOR: u64 = 3;
+const MIN_LOG_LIMIT_BYTES: u64 = 1 << 20;
+/// A separate volume with less space for the log is full. With less than twice as much, it is almost full.
+const MIN_LOG_VOLUME_BYTES: u64 = 32 << 20;
 const START_DURATION: Duration = Duration::from_secs(10);
 /// The next sample is taken before the disk can become full at this rate, in bytes per microsecond.
 const MAX_FILL_RATE: u64 = 1_000;
@@ -35,22 +41,34 @@ pub fn read_free_bytes(path: &Path) -> io::Result<u64> {
     Ok(statistics.f_bavail.saturating_mul(statistics.f_frsize))
 }
 
-/// Returns the free bytes of the data directory `path`, or of a separate volume of its tables if that has fewer. The
-/// `held_bytes` of the reserve file free no space on that volume, so they are subtracted.
-fn read_data_free_bytes(path: &Path, held_bytes: u64) -> io::Result<u64> {
-    let (free_bytes, engine_path) = (read_free_bytes(path)?, path.join("engine"));
-    match fs::metadata(&engine_path) {
-        Ok(engine) if engine.dev() != fs::metadata(path)?.dev() => {
-            Ok(free_bytes.min(read_free_bytes(&engine_path)?.saturating_sub(held_bytes)))
+/// Returns the free bytes of the subdirectory `name` of `path` if that is on a separate volume.
+fn read_volume_free_bytes(path: &Path, name: &str) -> io::Result<Option<u64>> {
+    match fs::metadata(path.join(name)) {
+        Ok(metadata) if metadata.dev() != fs::metadata(path)?.dev() => {
+            read_free_bytes(&path.join(name)).map(Some)
         }
-        _ => Ok(free_bytes),
+        _ => Ok(None),
     }
+}
+
+/// Returns the level of a separate volume on which the log has `log_bytes` of files.
+fn assess_log_volume(free_bytes: u64, log_bytes: u64) -> SpaceLevel {
+    if free_bytes + log_bytes < MIN_LOG_VOLUME_BYTES {
+        SpaceLevel::Full
+    } else if free_bytes + log_bytes < 2 * MIN_LOG_VOLUME_BYTES || free_bytes < STEP_BYTES {
+        SpaceLevel::Low
+    } else {
+        SpaceLevel::Ample
+    }
+}
+
+fn list_entries(path: &Path) -> impl Iterator<Item = fs::DirEntry> + use<> {
+    fs::read_dir(path).into_iter().flatten().flatten()
 }
 
 /// Returns the size of all files in the subdirectories of `path`, and that of the tables among them. Files may
 /// disappear meanwhile.
 fn measure_data_bytes(path: &Path) -> (u64, u64) {
-    let list_entries = |path: &Path| fs::read_dir(path).into_iter().flatten().flatten();
     let (mut data_bytes, mut table_bytes) = (0, 0);
     for file in list_entries(path).flat_map(|entry| list_entries(&entry.path())) {
         let byte_count = file.metadata().map_or(0, |metadata| metadata.len());
@@ -121,6 +139,8 @@ struct Watcher {
     table_bytes: u64,
     /// The free bytes at which these were measured.
     measured_free_bytes: Option<u64>,
+    /// The level without that of a separate volume of the log.
+    data_level: SpaceLevel,
     space: DiskSpace,
 }
 
@@ -130,7 +150,10 @@ impl Watcher {
         let reserve_path = self.path.join(RESERVE_FILE_NAME);
         let held_bytes =
             fs::metadata(&reserve_path).map_or(0, |metadata| metadata.len().min(metadata.blocks() * 512));
-        let free_bytes = read_data_free_bytes(&self.path, held_bytes)?;
+        let directory_free_bytes = read_free_bytes(&self.path)?;
+        // The reserve file frees no space on a separate volume of the tables.
+        let free_bytes = read_volume_free_bytes(&self.path, "engine")?
+            .map_or(directory_free_bytes, |bytes| directory_free_bytes.min(bytes.saturating_sub(held_bytes)));
         if self.measured_free_bytes.is_none_or(|measured| measured.abs_diff(free_bytes) >= STEP_BYTES) {
             (self.data_bytes, self.table_bytes) = measure_data_bytes(&self.path);
             self.measured_free_bytes = Some(free_bytes);
@@ -138,20 +161,25 @@ impl Watcher {
         let is_starting = self.started_at.elapsed() < START_DURATION;
         let log_bytes = self.data_bytes - self.table_bytes;
         let sample = Sample { free_bytes, data_bytes: self.data_bytes, log_bytes, held_bytes, is_starting };
-        let decision = assess_sample(sample, self.space.level, self.max_working_bytes);
-        if decision.level != self.space.level {
-            match decision.level {
-                SpaceLevel::Ample => tracing::info!(free_bytes, "the disk has enough space again"),
-                SpaceLevel::Low => tracing::warn!(free_bytes, "the disk is almost full"),
-                SpaceLevel::Full => {
-                    tracing::warn!(free_bytes, "the disk is full; writes that add data are refused")
-                }
-            }
+        let decision = assess_sample(sample, self.data_level, self.max_working_bytes);
+        self.data_level = decision.level;
+        let (log_level, log_free_bytes, max_log_bytes) = self.measure_log_space(directory_free_bytes)?;
+        let (level, reported_bytes, directory) = match log_level > decision.level {
+            true => (log_level, log_free_bytes, self.path.join("log")),
+            false => (decision.level, free_bytes, self.path.clone()),
+        };
+        if level != self.space.level {
+            log_level_change(level, reported_bytes, &directory);
         }
         let max_data_bytes =
             compute_max_data_bytes(self.data_bytes + free_bytes + held_bytes, self.max_working_bytes);
         let capacity_bytes = Some(max_data_bytes.saturating_sub(log_bytes));
-        self.space = DiskSpace { level: decision.level, free_bytes: Some(free_bytes), capacity_bytes };
+        self.space = DiskSpace {
+            level,
+            free_bytes: Some(reported_bytes),
+            capacity_bytes,
+            max_log_bytes: Some(max_log_bytes),
+        };
         // A size that hovers around a step must not change the file at each sample.
         let min_bytes = if decision.level == SpaceLevel::Full { held_bytes } else { held_bytes / 4 * 3 };
         if !(min_bytes..=held_bytes).contains(&decision.held_bytes) {
@@ -163,6 +191,27 @@ impl Watcher {
         let interval =
             Duration::from_micros(free_bytes.saturating_sub(decision.threshold_bytes) / MAX_FILL_RATE);
         Ok(interval.clamp(MIN_SAMPLE_INTERVAL, MAX_SAMPLE_INTERVAL))
+    }
+
+    /// Returns the level that the log's volume has if it is separate, its free bytes, and [`DiskSpace::max_log_bytes`].
+    fn measure_log_space(&self, directory_free_bytes: u64) -> io::Result<(SpaceLevel, u64, u64)> {
+        let files = list_entries(&self.path.join("log")).filter_map(|file| file.metadata().ok());
+        let log_bytes = files.filter(fs::Metadata::is_file).map(|metadata| metadata.len()).sum();
+        let (level, free_bytes) = match read_volume_free_bytes(&self.path, "log")? {
+            Some(free_bytes) => (assess_log_volume(free_bytes, log_bytes), free_bytes),
+            None => (SpaceLevel::Ample, directory_free_bytes),
+        };
+        Ok((level, free_bytes, ((log_bytes + free_bytes) / LOG_SPACE_DIVISOR).max(MIN_LOG_LIMIT_BYTES)))
+    }
+}
+
+fn log_level_change(level: SpaceLevel, free_bytes: u64, directory: &Path) {
+    match level {
+        SpaceLevel::Ample => tracing::info!(free_bytes, "the disk has enough space again"),
+        SpaceLevel::Low => tracing::warn!(free_bytes, ?directory, "the disk is almost full"),
+        SpaceLevel::Full => {
+            tracing::warn!(free_bytes, ?directory, "the disk is full; writes that add data are refused")
+        }
     }
 }
 
@@ -187,6 +236,7 @@ impl SpaceMonitor {
             data_bytes: 0,
             table_bytes: 0,
             measured_free_bytes: None,
+            data_level: SpaceLevel::Ample,
             space: DiskSpace::default(),
         };
         watcher.update_space()?;
@@ -270,9 +320,15 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "the volume of the log is not watched")]
-    fn known_issue_full_volume_of_the_log_goes_unnoticed() {
-        assert_eq!(measure_level_with_full_volume("log"), Full, "the volume of the log is not watched");
+    fn full_volume_of_the_log_makes_the_disk_full() {
+        assert_eq!(measure_level_with_full_volume("log"), Full);
+    }
+
+    #[test]
+    fn the_segments_of_the_log_count_as_its_space() {
+        let levels = [(100, 0), (10, 60), (0, 80), (40, 0), (10, 20)]
+            .map(|(free_mib, log_mib)| assess_log_volume(free_mib << 20, log_mib << 20));
+        assert_eq!(levels, [Ample, Ample, Low, Low, Full]);
     }
 
     #[test]

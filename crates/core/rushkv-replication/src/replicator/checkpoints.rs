@@ -89,6 +89,7 @@ impl Replicator {
         let context = &mut self.context;
         let state = &mut context.checkpoint;
         state.captured_bytes = std::mem::take(&mut state.logged_bytes);
+        state.log_space.captured_offset = context.log.file.get_appended_bytes();
         state.captured_at = context.clock.run_time;
         state.jitter_percent = context.random.draw_below(50) as u32;
         state.has_changes = has_changes;
@@ -152,6 +153,8 @@ impl Replicator {
         };
         let old_limit = context.checkpoint.compute_write_limit(&context.settings);
         context.checkpoint.release_memory(now, &context.settings);
+        let max_log_bytes = context.checkpoint.disk_space.max_log_bytes;
+        context.checkpoint.log_space.update_usage(context.log.file.get_appended_bytes(), max_log_bytes);
         if old_limit.is_some() {
             host.record_engine_backlog();
         }
@@ -189,6 +192,7 @@ impl Replicator {
         let duration = (context.clock.run_time - context.checkpoint.captured_at).min(MAX_EXPECTED_DURATION);
         context.checkpoint.expected_duration = duration.max(context.checkpoint.expected_duration / 2);
         context.checkpoint.has_changed_sizes = true;
+        context.checkpoint.log_space.stored_offset = context.checkpoint.log_space.captured_offset;
         context.checkpoint.stored_cluster = checkpoint.store_record.cluster;
         context.checkpoint.stored_version = checkpoint.versions.prepared;
         context.checkpoint.stored_extensions = checkpoint.filter_extensions(&checkpoint.extensions);

@@ -37,6 +37,27 @@ pub(crate) enum Stage {
     Writing,
 }
 
+/// Keeps the log within [`DiskSpace::max_log_bytes`]. The size of the entries does not, because a small write fills a whole sector.
+#[derive(Default)]
+pub(crate) struct LogSpace {
+    /// [`rushkv_log::Log::get_appended_bytes`] at the last capture, and at that of the last stored checkpoint.
+    pub captured_offset: u64,
+    pub stored_offset: u64,
+    needs_checkpoint: bool,
+    write_limit: Option<WriteLimit>,
+}
+
+impl LogSpace {
+    /// Demands a checkpoint at half of `max_bytes`, and limits the writes in the last quarter.
+    #[inline]
+    pub fn update_usage(&mut self, end_offset: u64, max_bytes: Option<u64>) {
+        let max_bytes = max_bytes.unwrap_or(u64::MAX);
+        let free_bytes = max_bytes.saturating_sub(end_offset - self.stored_offset);
+        self.needs_checkpoint = end_offset - self.captured_offset >= max_bytes / 2;
+        self.write_limit = (free_bytes < max_bytes / 4).then(|| WriteLimit::from_free_memory(free_bytes));
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct CheckpointState {
     pub cluster: Option<ClusterId>,
@@ -70,6 +91,7 @@ pub(crate) struct CheckpointState {
     pub has_due_digest: bool,
     pub is_out_of_space: bool,
     pub disk_space: DiskSpace,
+    pub log_space: LogSpace,
     /// A stored position before which the log has not been trimmed yet.
     pub stored_position: Option<LogPosition>,
     pub retired: Vec<ReplicaId>,
@@ -109,8 +131,11 @@ impl CheckpointState {
     pub fn compute_write_limit(&self, settings: &ReplicationSettings) -> Option<WriteLimit> {
         let free_bytes = (settings.checkpoint_bytes * MAX_UNAPPLIED_CHECKPOINTS)
             .saturating_sub(self.get_unapplied_bytes() + self.withheld_bytes);
-        (free_bytes < settings.checkpoint_bytes / LIMITED_MEMORY_DIVISOR)
-            .then(|| WriteLimit::from_free_memory(free_bytes))
+        if free_bytes >= settings.checkpoint_bytes / LIMITED_MEMORY_DIVISOR {
+            return self.log_space.write_limit;
+        }
+        let limit = WriteLimit::from_free_memory(free_bytes);
+        Some(self.log_space.write_limit.map_or(limit, |log_limit| limit.min(log_limit)))
     }
 
     /// Releases the memory that the checkpoint in progress leaves for new entries in step with its expected progress.
@@ -147,7 +172,9 @@ impl CheckpointState {
             || (!self.retired.is_empty() && age >= RETIREMENT_DELAY)
             || ((self.has_changes || self.logged_bytes > 0)
                 && self.has_reached_age(now, settings.checkpoint_interval));
-        self.is_requested || (is_due && !self.waits_for_incomplete_writes(settings))
+        self.is_requested
+            || self.log_space.needs_checkpoint
+            || (is_due && !self.waits_for_incomplete_writes(settings))
     }
 
     fn waits_for_incomplete_writes(&self, settings: &ReplicationSettings) -> bool {

@@ -17,7 +17,7 @@ const BATCH_INTERVAL: Duration = Duration::from_millis(16);
 const MAX_DELAY: Duration = Duration::from_millis(100);
 
 /// The bytes per second that each primary may write to a server.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct WriteLimit(u64);
 
 impl WriteLimit {

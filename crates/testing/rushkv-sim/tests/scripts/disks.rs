@@ -4,7 +4,7 @@ use rushkv_sim::driver::{Endpoint, SECOND};
 use rushkv_sim::plan::{DataLoss, FaultKind, StopKind};
 use rushkv_sim::report::ViolationKind;
 use rushkv_types::Version;
-use rushkv_types::storage::{WriteBatch, get_replica_prefix};
+use rushkv_types::storage::{Disk, WriteBatch, get_replica_prefix};
 
 use crate::harness::{MANAGERS, POWER_LOSS, Script, run_adjusted_script, run_script};
 
@@ -254,6 +254,22 @@ fn stall_of_a_shared_device_changes_no_configuration() {
             }
             script.run_for(20_000);
             assert_eq!(script.get_configuration().epoch, epoch, "after stalls of {durations_ms:?} ms");
+        }
+    });
+}
+
+#[test]
+fn small_writes_keep_the_log_within_its_space() {
+    const MAX_LOG_BYTES: u64 = 256 << 10;
+    run_script(|script| {
+        // The primary must also respect the space of a backup.
+        let [_, _, backup] = script.get_members();
+        script.simulation.world.machines[backup].device.space.max_log_bytes = Some(MAX_LOG_BYTES);
+        for count in 1..=1_000 {
+            assert_eq!(script.execute_command("INCR counter"), count.to_string());
+            let files = script.simulation.world.machines[backup].device.list_files().unwrap();
+            let log_bytes: u64 = files.iter().map(|(_, byte_count)| byte_count).sum();
+            assert!(log_bytes <= 3 * MAX_LOG_BYTES, "the log has {log_bytes} bytes after {count} writes");
         }
     });
 }
