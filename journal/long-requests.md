@@ -167,6 +167,29 @@ A transaction of 400,000 `GET`s held the event loop for 175 ms and then four tim
 On idle cores, 100,000 commands have turns of at most 25 ms, directly and through the proxy, and six such transactions changed no role. On a busy Xeon they took up to 55 ms,
 and caused a failover in one trial of one. There, 0.3.0 had a failover at 101,000, 150,000 and 200,000 commands, one trial each.
 
+## Parsing in a job
+
+The limit of 100,000 commands did not bound the work, because 32 MiB hold over 4 million arguments.
+
+| Option | Why not, or why |
+|---|---|
+| Keep the parsed form, but parse on the event loop | A third of the stall remains |
+| Parse in slices on the event loop | The keys of one command would have to be authorized in slices too |
+| Take the request from the input, and submit it after its job | The rules for late writes and closed connections would need a third state between input and parked request |
+| **Leave it in the input behind a barrier, and parse a copy in a job** | Chosen. It ages like a request that waits for turn budget. The result is used only if the bytes and the user are still equal |
+
+The CPU time of the primary's event loop during its slowest `PING`, in ms. Measured with three requests per row, one run per version, at a load average of 25 to 50 on 8 cores:
+
+| Request at a server | Before | After |
+|---|---|---|
+| `MULTI` with 100,000 `GET`s | 56 | 3 |
+| With 100,000 `SET`s of about 275 bytes | 60 | 25, and 10 in a second run |
+| With 100,000 `HMGET`s of 38 fields before, and 35 after | 274 | 14 |
+| `EXISTS` of a million keys | 57 | 1 |
+| `MULTI` that writes 32 MB and reads 63 MB | 20 | 12, and 10 in a second run |
+
+What remains is one copy of the request, and the growth of a transaction's buffer. An `MSET` of 32 MB and an `MGET` of 63 MB took 5 ms before and after.
+
 ## The rules at a79fa6c6
 
 No request holds the event loop for long. While one of the jobs below has a partition's cache, the requests of that

@@ -13,7 +13,7 @@
 **Cost.** A blocked consumer whose stream was evicted loads it again. `HEXPIRE` adds two small elements per field to a full disk.
 
 **Open.** A pass still reads at most 5,000 keys or 2.5 MB per second and server. A higher rate takes reads from clients. The fix is an index of deadlines,
-which is a new stored format. Without it, `expired` events are also late after a change of primary.
+which is a new stored format. Without it, `expired` events are also late after a change of primary. Both were [reduced later](0.4.0-U7-slow-sweep-and-late-events.md).
 
 **`RKV.ONCE` of a script** was missed, as a reviewing tester (a model) found. It stored "repeat the request" as the reply of its id, so no purge continued. That error
 now passes the record, like `NOSCRIPT`, at no cost. `repeated_reads_delete_any_number_of_expired_fields` has the case.

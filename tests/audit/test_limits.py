@@ -17,7 +17,7 @@ class LimitTest(unittest.TestCase):
     secrets: Path
     server: str
     proxy: str
-    # These clients follow no redirect. tests/known_issues repeats the large requests with short timeouts.
+    # These clients follow no redirect.
     timeout_options: tuple[str, ...] = ("min-eviction-timeout=5000", "max-eviction-timeout=5000")
 
     @classmethod
@@ -128,6 +128,17 @@ class LimitTest(unittest.TestCase):
                 cursor, page = connection.execute_command("SCAN", cursor)
                 keys += page
             self.assertEqual(keys, [b"{t}own"])
+
+    def test_permissions_of_requests_that_a_job_parses(self) -> None:
+        keys = ["{t}own:absent"] * 40_000
+        for connection in self.connect_endpoints("tenant"):
+            self.assertEqual(connection.execute_command("EXISTS", *keys), 0)
+            self.assert_error(connection.execute_command("EXISTS", *keys, "{t}other"), "NOPERM")
+        for connection in self.connect_endpoints("reader"):
+            self.assert_error(connection.execute_command("DEL", *keys), "NOPERM")
+        for connection in self.connect_endpoints("default"):
+            commands: list[Command] = [("MULTI",), *[("HDEL", "h", *keys[:10_000])] * 4, ("EXEC",)]
+            self.assertEqual(connection.execute_pipeline(commands)[-1], [0] * 4)
 
     def test_credential_files_are_private(self) -> None:
         modes = {path.stat().st_mode & 0o777 for path in self.secrets.rglob("*") if path.is_file()}

@@ -17,7 +17,7 @@ pub use inline::{HTTP_ERROR, is_http_line};
 pub use number::{DoubleText, format_double, parse_integer};
 pub use reply::{Reply, ReplyFramer, parse_reply};
 pub use request::{
-    Arguments, ParsedRequest, ProtocolError, RequestParser, append_arguments, encode_request, peek_request,
-    split_arguments,
+    Arguments, ParsedRequest, ProtocolError, RequestParser, append_arguments, encode_request,
+    exceeds_argument_count, peek_request, split_arguments,
 };
 pub use writer::{Protocol, ReplyWriter};

@@ -103,6 +103,11 @@ impl RequestParser {
         (self.remaining_count, self.offset, self.skipped_bytes) == (None, 0, 0)
     }
 
+    /// Makes the next call return the array of `length` bytes that the last one has framed, without reading it again.
+    pub fn repeat_request(&mut self, length: usize) {
+        (self.remaining_count, self.offset) = (Some(0), length);
+    }
+
     /// Frames the request at the start of `input`, which holds the bytes not yet consumed.
     #[inline]
     pub fn parse_request<'a>(&mut self, input: &'a [u8]) -> Result<ParsedRequest<'a>, ProtocolError> {
@@ -252,6 +257,26 @@ pub fn peek_request(input: &[u8]) -> Option<([&[u8]; 2], usize)> {
         offset = start + bulk_bytes + 2;
     }
     (offset <= input.len()).then_some((elements, offset))
+}
+
+/// Returns whether the concatenated arrays in `frames` declare more than `max_count` elements. It reads no more than those, and
+/// stops at anything malformed.
+#[inline]
+pub fn exceeds_argument_count(mut frames: &[u8], max_count: usize) -> bool {
+    const MIN_ELEMENT_BYTES: usize = b"$0\r\n\r\n".len();
+    let mut argument_count = 0;
+    if frames.len() <= max_count * MIN_ELEMENT_BYTES {
+        return false;
+    }
+    while let Ok(Some((count @ 1.., _))) = read_length_line(frames, "") {
+        argument_count += count as usize;
+        if argument_count > max_count {
+            return true;
+        }
+        let Some((_, length)) = peek_request(frames) else { break };
+        frames = &frames[length..];
+    }
+    false
 }
 
 /// Appends a request to `output`. The first of `arguments` is the command name.

@@ -16,9 +16,52 @@ use crate::spec::CommandSpec;
 
 /// Received bytes that several threads can refer to.
 #[derive(Clone, Debug)]
-pub struct SharedBuffer(pub Arc<Vec<u8>>);
+pub struct SharedBuffer(pub Arc<Vec<u8>>, Option<Arc<CommandIndex>>);
+
+/// The parsed form of a buffer. Each field borrows from the next, and no reference leaves with the static lifetime.
+#[derive(Debug)]
+struct CommandIndex {
+    commands: Vec<Command<'static>>,
+    arguments: Vec<&'static [u8]>,
+    _bytes: Arc<Vec<u8>>,
+}
 
 impl SharedBuffer {
+    /// Returns a buffer without commands.
+    pub fn new(bytes: Arc<Vec<u8>>) -> Self {
+        Self(bytes, None)
+    }
+
+    /// Returns a buffer that keeps its parsed `commands`, whose arguments must be in `bytes`.
+    pub fn with_commands(bytes: Arc<Vec<u8>>, commands: &[Command<'_>]) -> Self {
+        let buffer = Self::new(bytes.clone());
+        // SAFETY: the index holds a reference to the bytes, so they neither move nor change while it exists.
+        let contents: &'static [u8] = unsafe { &*std::ptr::from_ref(bytes.as_slice()) };
+        let mut arguments = Vec::with_capacity(commands.iter().map(|command| command.arguments.len()).sum());
+        let ranges =
+            commands.iter().flat_map(|command| command.arguments).map(|each| buffer.find_range(each));
+        arguments.extend(ranges.map(|range| &contents[range.expect("bytes holds all arguments")]));
+        // SAFETY: the index owns the vector and never changes it. Moving a vector does not move its elements.
+        let mut remaining: &'static [&'static [u8]] = unsafe { &*std::ptr::from_ref(arguments.as_slice()) };
+        let copy_command = |command: &Command<'_>| Command {
+            spec: command.spec,
+            arguments: remaining.split_off(..command.arguments.len()).expect("all arguments were copied"),
+        };
+        let commands = commands.iter().map(copy_command).collect();
+        Self(buffer.0, Some(Arc::new(CommandIndex { commands, arguments, _bytes: bytes })))
+    }
+
+    /// Returns the commands of [`Self::with_commands`].
+    #[inline]
+    pub fn get_commands(&self) -> Option<&[Command<'_>]> {
+        Some(&self.1.as_ref()?.commands)
+    }
+
+    /// Returns the memory of those commands, without the bytes.
+    pub fn get_index_bytes(&self) -> usize {
+        self.1.as_ref().map_or(0, |index| size_of_val(&*index.commands) + size_of_val(&*index.arguments))
+    }
+
     /// Returns the range of the buffer that `part` borrows, if it borrows from it.
     #[inline]
     pub fn find_range(&self, part: &[u8]) -> Option<Range<usize>> {
@@ -40,7 +83,7 @@ impl AwaitedKeys for AllKeys {
 /// A [`Request`] that owns its arguments.
 pub struct OwnedRequest {
     buffer: SharedBuffer,
-    /// The arguments of all commands, in `buffer`.
+    /// The arguments of all commands, in `buffer`. This and `commands` are empty if that has the commands.
     argument_ranges: Vec<Range<u32>>,
     /// Each command and its number of arguments.
     commands: Vec<(&'static CommandSpec, usize)>,
@@ -73,10 +116,12 @@ impl OwnedRequest {
             RequestBody::Transaction { commands, watches } => (*commands, Some(*watches), None),
             RequestBody::Batch(commands, batch) => (*commands, None, Some(*batch)),
         };
+        let is_parsed = request.options.buffer.is_some_and(|buffer| buffer.get_commands().is_some());
+        let copied_commands = if is_parsed { &[] } else { commands };
         let mut argument_ranges =
-            Vec::with_capacity(commands.iter().map(|command| command.arguments.len()).sum());
+            Vec::with_capacity(copied_commands.iter().map(|command| command.arguments.len()).sum());
         let mut copied_bytes = Vec::new();
-        for argument in commands.iter().flat_map(|command| command.arguments) {
+        for argument in copied_commands.iter().flat_map(|command| command.arguments) {
             let range = match request.options.buffer {
                 Some(buffer) => buffer.find_range(argument).expect("options.buffer holds all arguments"),
                 None => {
@@ -93,9 +138,9 @@ impl OwnedRequest {
             (start..watched_keys.len() as u32, watch.key_version, watch.partition_version)
         };
         Self {
-            buffer: request.options.buffer.cloned().unwrap_or_else(|| SharedBuffer(copied_bytes.into())),
+            buffer: request.options.buffer.cloned().unwrap_or_else(|| SharedBuffer::new(copied_bytes.into())),
             argument_ranges,
-            commands: commands.iter().map(|command| (command.spec, command.arguments.len())).collect(),
+            commands: copied_commands.iter().map(|command| (command.spec, command.arguments.len())).collect(),
             watches: watches.map(|watches| watches.iter().map(copy_watch).collect()),
             watched_keys,
             batch,
@@ -131,7 +176,8 @@ impl OwnedRequest {
             spec,
             arguments: arguments.split_off(..argument_count).expect("all arguments were copied"),
         };
-        let commands: Vec<_> = self.commands.iter().map(build_command).collect();
+        let copied_commands: Vec<_> = self.commands.iter().map(build_command).collect();
+        let commands = self.buffer.get_commands().unwrap_or(&copied_commands);
         let watches: Vec<_> = (self.watches.iter().flatten())
             .map(|&(ref range, key_version, partition_version)| Watch {
                 key: &self.watched_keys[range.start as usize..range.end as usize],
@@ -140,8 +186,8 @@ impl OwnedRequest {
             })
             .collect();
         let body = match (&self.watches, self.batch) {
-            (Some(_), _) => RequestBody::Transaction { commands: &commands, watches: &watches },
-            (None, Some(batch)) => RequestBody::Batch(&commands, batch),
+            (Some(_), _) => RequestBody::Transaction { commands, watches: &watches },
+            (None, Some(batch)) => RequestBody::Batch(commands, batch),
             (None, None) => RequestBody::Command(commands[0]),
         };
         let scripts =

@@ -115,6 +115,8 @@ pub struct Server {
     pub(crate) reply_buffer: Vec<u8>,
     /// The input that is executing, if it is large.
     pub(crate) shared_input: Option<SharedBuffer>,
+    /// The request that is executing, if a job has parsed it.
+    pub(crate) parsed_request: Option<(SharedBuffer, crate::frontend::parsing_jobs::Authorization)>,
     /// The latest clock reading.
     pub(crate) now: Instant,
     pub(crate) arrival_clock: ArrivalClock,
@@ -175,6 +177,7 @@ impl Server {
             counters: ServerCounters::default(),
             reply_buffer: Vec::new(),
             shared_input: None,
+            parsed_request: None,
             now: Instant::ZERO,
             arrival_clock: ArrivalClock::default(),
             input_age: Duration::ZERO,
@@ -434,6 +437,9 @@ impl Server {
             }
             StoreEvent::KeysScanned(ticket, page) => self.finish_key_scan(host, ticket, page),
             StoreEvent::KeysExpired(partition) => self.delete_expired_keys(partition),
+            StoreEvent::DeadlinesFound(deadlines) => {
+                deadlines.iter().for_each(|(key, time)| self.pubsub.expiry_timers.set_deadline(key, *time))
+            }
             StoreEvent::KeysLoaded(partition) => self.replicator.confirm_preparation(partition),
             StoreEvent::Failed(error) => self.replicator.fail_store(error),
         }
@@ -455,6 +461,7 @@ impl Server {
         let foreign_output = self.replicator.handle_job(host, output);
         let foreign_output = foreign_output.and_then(|output| self.store.handle_job(host, output));
         let foreign_output = foreign_output.and_then(|output| self.undelivered_items.handle_job(output));
+        let foreign_output = foreign_output.and_then(|output| self.handle_parsing_job(output));
         if let Some(output) = foreign_output.and_then(|output| self.handle_reader_job(host, output)) {
             let completion = output.downcast::<ExportCompletion>().expect("every job output has an owner");
             self.handle_export_completion(host, *completion);

@@ -88,6 +88,11 @@ impl<WatchState: Default> Transaction<WatchState> {
         &self.frames
     }
 
+    /// Removes and returns the queued commands.
+    pub fn take_frames(&mut self) -> Vec<u8> {
+        std::mem::take(&mut self.frames)
+    }
+
     pub(crate) fn get_memory_bytes(&self) -> usize {
         self.watches.capacity() + self.frames.capacity()
     }

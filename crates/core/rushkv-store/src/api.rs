@@ -40,6 +40,8 @@ pub struct StoreSettings {
     pub page_elements: usize,
     /// The time between two steps of the expiry sweep while it finds few expired keys.
     pub sweep_interval: Duration,
+    /// While it finds any, it shortens that time until a pass over all keys takes this long, as far as loads leave the disk idle.
+    pub sweep_pass_duration: Duration,
     /// The number of headers that one step of the expiry sweep reads. At least 1.
     pub sweep_headers: usize,
     /// The time for which the sweep keeps expired hidden records after a commit. Within it, a process must reach a partition
@@ -92,6 +94,7 @@ impl Default for StoreSettings {
             whole_load_elements: 256,
             page_elements: 64,
             sweep_interval: Duration::from_millis(100),
+            sweep_pass_duration: Duration::from_secs(600),
             sweep_headers: 512,
             record_grace_period: Duration::from_secs(30),
             max_inline_work: 16_384,
@@ -194,6 +197,8 @@ pub enum StoreEvent {
     KeysScanned(Ticket, KeyPage),
     /// The sweep found expired keys. Call [`crate::Store::delete_expired_keys`] now if the partition can write.
     KeysExpired(PartitionId),
+    /// The sweep found the next deadline of each of these keys. See [`crate::Store::update_deadline_listing`].
+    DeadlinesFound(Vec<(Vec<u8>, WallTime)>),
     /// [`crate::Store::load_keys`] has finished.
     KeysLoaded(PartitionId),
     /// An engine read failed. The store must be taken out of service.

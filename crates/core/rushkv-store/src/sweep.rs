@@ -58,6 +58,8 @@ pub(crate) struct SweepStep {
     pub time: WallTime,
     /// Whether each hash with deadlines is compared with all its elements.
     pub audits_hashes: bool,
+    /// Whether the page has the deadlines that have not passed.
+    pub lists_deadlines: bool,
 }
 
 /// The result of one step.
@@ -65,6 +67,8 @@ pub(crate) struct SweepPage {
     pub keyspace: Keyspace,
     /// Each with its stored header. The cache may know of later writes to them.
     pub expired_keys: Vec<(ExpiredKey, OwnedHeader)>,
+    /// The names of other keys, each with its next stored deadline.
+    pub deadlines: Vec<(Vec<u8>, WallTime)>,
     /// The number of headers that were read.
     pub header_count: usize,
     /// The position of the next step, which is 0 after the last key.
@@ -106,8 +110,12 @@ impl StepReader<'_> {
             HeaderScan { keyspace, cursor, header_count, byte_count: header_count * SWEEP_BYTES_PER_HEADER };
         let (engine, snapshot) = (self.engine, self.snapshot);
         let (mut header_count, mut result, mut damaged_keys) = (0, Ok(()), Vec::new());
+        let mut deadlines = Vec::new();
         let visit_header = |_, name: &[u8], header: Header<'_>| {
             header_count += 1;
+            if self.step.lists_deadlines && !header.is_expired(self.step.time) {
+                deadlines.extend(header.get_next_deadline().map(|deadline| (name.to_vec(), deadline)));
+            }
             if result.is_ok() {
                 result = self.visit_header(Key { keyspace, name }, header);
             }
@@ -122,7 +130,13 @@ impl StepReader<'_> {
             self.visit_damaged_hash(header_key)?;
         }
         let Self { expired_keys, .. } = self;
-        Ok(SweepPage { keyspace, expired_keys, header_count, next_cursor: next_cursor.unwrap_or(0) })
+        Ok(SweepPage {
+            keyspace,
+            expired_keys,
+            deadlines,
+            header_count,
+            next_cursor: next_cursor.unwrap_or(0),
+        })
     }
 
     fn visit_header(&mut self, key: Key<'_>, header: Header<'_>) -> StorageResult<()> {

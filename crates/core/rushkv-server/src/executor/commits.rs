@@ -17,6 +17,7 @@ use rushkv_types::{Duration, EntryId, FeatureVersion, Instant, PartitionId, Slot
 
 use crate::admin::slow_log::RequestSummary;
 use crate::executor::box_pool::BoxPool;
+use crate::executor::execution::MAX_RETAINED_REPLY_BYTES;
 use crate::executor::request::{Operation, Origin, Request, RequestHeader};
 use crate::executor::uncertain_writes::{UncertainWrites, compute_uncertain_time};
 use crate::forwarding::holds::{HoldScope, get_scope};
@@ -169,7 +170,7 @@ impl Server {
         request @ Request { header, .. }: &Request<'_>,
         dependency: Dependency,
         reported_version: Version,
-        reply: &[u8],
+        bytes: ReplyBytes,
     ) {
         let can_block = request.can_block();
         let reply = UncommittedReply {
@@ -193,7 +194,7 @@ impl Server {
             uncertain_at: compute_uncertain_time(header),
             scope: get_scope(header),
             summary: self.summarize_request(request),
-            bytes: ReplyBytes::from_slice(reply),
+            bytes,
             publications: None,
         };
         if let Some(connection) = self.clients.modify_connection(reply.origin.connection) {
@@ -235,12 +236,12 @@ impl Server {
         version: Version,
     ) {
         while let Some(queue) = self.uncommitted.queues.get_mut(&partition)
-            && let Some(reply) = queue.pop_front_if(|reply| reply.dependency.get_version() <= version)
+            && let Some(mut reply) = queue.pop_front_if(|reply| reply.dependency.get_version() <= version)
         {
             if matches!(reply.dependency, Dependency::OwnEntry(_)) {
                 self.monitor.commit_latency.record_duration(self.now - reply.executed_at);
             }
-            self.finish_reply(host, partition, &reply, WriteOutcome::Committed);
+            self.finish_reply(host, partition, &mut reply, WriteOutcome::Committed);
             if !reply.bytes.spilled() && reply.publications.is_none() {
                 self.uncommitted.pool.recycle_box(reply);
             }
@@ -252,19 +253,19 @@ impl Server {
         let mut queue = self.uncommitted.queues.remove(&partition).unwrap_or_default();
         link_next_writes(&mut queue);
         queue.make_contiguous().sort_by_key(|reply| reply.get_deciding_entry().map(|entry| entry.version));
-        for reply in queue {
+        for mut reply in queue {
             match self.get_reply_outcome(partition, &reply) {
                 // The new primary answers a retry from its exactly-once record sooner than this replica
                 // could learn the outcome.
                 WriteOutcome::Pending | WriteOutcome::Unknown if reply.is_exactly_once => {
                     host.count_event("server_exactly_once_write_rerouted");
                     self.send_routes(reply.origin.connection, [partition]);
-                    self.finish_reply(host, partition, &reply, WriteOutcome::Unknown);
+                    self.finish_reply(host, partition, &mut reply, WriteOutcome::Unknown);
                 }
                 WriteOutcome::Pending => {
                     self.uncommitted.orphans.entry(partition).or_default().push_back(reply)
                 }
-                outcome => self.finish_reply(host, partition, &reply, outcome),
+                outcome => self.finish_reply(host, partition, &mut reply, outcome),
             }
         }
     }
@@ -275,7 +276,7 @@ impl Server {
             return;
         }
         for (partition, mut queue) in std::mem::take(&mut self.uncommitted.orphans) {
-            while let Some(reply) = queue.pop_front() {
+            while let Some(mut reply) = queue.pop_front() {
                 let outcome = self.get_reply_outcome(partition, &reply);
                 host.count_event(match outcome {
                     WriteOutcome::Pending => {
@@ -287,7 +288,7 @@ impl Server {
                     WriteOutcome::Discarded => "server_orphan_discarded",
                     WriteOutcome::Unknown => "server_orphan_unknown",
                 });
-                self.finish_reply(host, partition, &reply, outcome);
+                self.finish_reply(host, partition, &mut reply, outcome);
             }
         }
     }
@@ -364,9 +365,9 @@ impl Server {
                 queue.shrink_to(16);
             }
         }
-        for (partition, reply) in expired_replies {
+        for (partition, mut reply) in expired_replies {
             host.count_event("server_write_timeout");
-            self.finish_reply(host, partition, &reply, WriteOutcome::Unknown);
+            self.finish_reply(host, partition, &mut reply, WriteOutcome::Unknown);
         }
     }
 
@@ -402,7 +403,7 @@ impl Server {
         &mut self,
         host: &mut dyn Host,
         partition: PartitionId,
-        reply: &UncommittedReply,
+        reply: &mut UncommittedReply,
         outcome: WriteOutcome,
     ) {
         self.uncommitted.reply_count -= 1;
@@ -428,6 +429,12 @@ impl Server {
             }
             WriteOutcome::Committed if let Some(hold) = hold => {
                 self.hold_reply(hold, reply.origin, reply.reported_version, &reply.bytes)
+            }
+            WriteOutcome::Committed
+                if reply.bytes.len() > MAX_RETAINED_REPLY_BYTES && reply.pop.is_none() =>
+            {
+                let bytes = std::mem::take(&mut reply.bytes).into_vec();
+                self.send_large_reply(host, reply.origin, reply.reported_version, bytes)
             }
             WriteOutcome::Committed => {
                 self.send_reply(host, reply.origin, reply.reported_version, &reply.bytes)

@@ -28,11 +28,14 @@ use crate::forwarding::tunnel::is_tunnel;
 use crate::frontend::clients::LARGE_TRANSFER_BYTES;
 use crate::frontend::connection::Identity;
 use crate::frontend::local::CommandResult;
+use crate::frontend::reply_queue::ReplyBytes;
 use crate::frontend::scripts::get_script_access;
 use crate::server::{NO_MAP_REASON, create_payload_source};
 
 /// The capacity above which the shared reply buffer is freed after use.
-const MAX_RETAINED_REPLY_BYTES: usize = 1 << 20;
+pub(crate) const MAX_RETAINED_REPLY_BYTES: usize = 1 << 20;
+/// This prefix of a reply holds its first line, unless that is an error.
+const REPLY_HEADER_BYTES: usize = 32;
 /// The size of the fragments of large writes after which a turn logs no further one.
 const FRAGMENT_BYTES_PER_TURN: usize = 128 << 10;
 /// The usual size of the deletions of one step of the expiry sweep.
@@ -62,6 +65,16 @@ impl<'a> Submission<'a> {
     ) -> Self {
         Self { origin, operation, protocol: Protocol::Resp2, envelope: None, watches: &[], frames, commands }
     }
+}
+
+/// Copies a short `reply`, or takes the buffer of a large one. Its first line remains for [`Server::execute_transactions`].
+#[inline]
+fn take_reply(reply: &mut Vec<u8>) -> ReplyBytes {
+    if reply.len() <= MAX_RETAINED_REPLY_BYTES {
+        return ReplyBytes::from_slice(reply);
+    }
+    let header = reply[..REPLY_HEADER_BYTES].to_vec();
+    ReplyBytes::from_vec(std::mem::replace(reply, header))
 }
 
 /// Logs `payload`, behind an empty entry for each further version that its writes have.
@@ -97,10 +110,22 @@ impl Server {
             if !command.spec.is_executable() {
                 return Err(format!("ERR '{}' is not allowed in a native call", command.spec.name).into());
             }
-            self.check_command(identity, command)?;
-            slot = merge_slots(slot, command.compute_slot()?)?;
+            slot = merge_slots(slot, self.authorize_command(identity, command)?)?;
         }
         Ok(slot)
+    }
+
+    /// Checks that `identity` may run `command`, and returns its slot. If a job has parsed its request, the result is that of all commands.
+    #[inline]
+    pub(crate) fn authorize_command(
+        &self,
+        identity: Identity,
+        command: Command<'_>,
+    ) -> CommandResult<Option<Slot>> {
+        self.find_authorization(command).unwrap_or_else(|| {
+            self.check_command(identity, command)?;
+            command.compute_slot()
+        })
     }
 
     /// Checks that `identity` may run the `commands` of a batch, and returns their slot.
@@ -529,14 +554,17 @@ impl Server {
         let reported_version = self.store.get_reply_version();
         match commit_dependency {
             None if reply.len() > MAX_RETAINED_REPLY_BYTES => {
-                self.send_large_reply(host, header.origin, reported_version, std::mem::take(reply))
+                self.send_large_reply(host, header.origin, reported_version, take_reply(reply).into_vec())
             }
             None => self.send_reply(host, header.origin, reported_version, reply),
             // The lease just confirmed shows that no other primary had written when the request arrived, so the reply is correct as
             // soon as the entries that it depends on commit.
-            Some(version) => {
-                self.await_commit(original, Dependency::OtherEntry(version), reported_version, reply)
-            }
+            Some(version) => self.await_commit(
+                original,
+                Dependency::OtherEntry(version),
+                reported_version,
+                take_reply(reply),
+            ),
         }
         None
     }
@@ -591,8 +619,13 @@ impl Server {
     }
 
     #[inline]
-    fn await_own_entry(&mut self, request: &Request<'_>, entry: EntryId, reply: &[u8]) {
-        self.await_commit(request, Dependency::OwnEntry(entry), self.store.get_reply_version(), reply);
+    fn await_own_entry(&mut self, request: &Request<'_>, entry: EntryId, reply: &mut Vec<u8>) {
+        self.await_commit(
+            request,
+            Dependency::OwnEntry(entry),
+            self.store.get_reply_version(),
+            take_reply(reply),
+        );
     }
 
     fn count_keys(

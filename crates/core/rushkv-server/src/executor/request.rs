@@ -345,7 +345,7 @@ impl ParkedRequest {
         size_of::<Self>()
             + self.index_bytes.unwrap_or(0)
             + self.bytes.len()
-            + self.shared_frames.as_ref().map_or(0, |shared| shared.1.len())
+            + self.shared_frames.as_ref().map_or(0, |shared| shared.1.len() + shared.0.get_index_bytes())
     }
 
     /// Calls `visit` with the borrowed form of the request.
@@ -359,6 +359,9 @@ impl ParkedRequest {
         let visit = |commands: &[Command<'_>]| {
             visit(&Request { header: self.header, watches, frames, commands, buffer })
         };
+        if let Some(commands) = buffer.and_then(SharedBuffer::get_commands) {
+            return visit(commands);
+        }
         // One command needs no framing, which would be a further pass over all its arguments.
         if self.header.operation == Operation::Command {
             let arguments = split_arguments(frames);

@@ -16,6 +16,7 @@ use crate::forwarding::pipelines::Pipelines;
 use crate::forwarding::tunnel::Tunnel;
 use crate::frontend::clients::LARGE_TRANSFER_BYTES;
 use crate::frontend::memory::{Admission, Charge, Progress};
+use crate::frontend::parsing_jobs::ParsedFrames;
 use crate::frontend::reply_queue::{ReplyIndex, ReplyQueue};
 use crate::frontend::transaction::WatchState;
 
@@ -56,6 +57,8 @@ pub(crate) enum Barrier {
     BlockingCommand,
     /// Execution resumes when the server has its first map, or has stopped waiting for it.
     FirstMap,
+    /// Execution resumes when a job has parsed the next request.
+    Parsing,
     /// The connection closes when its replies have been sent.
     Closing,
 }
@@ -80,6 +83,8 @@ pub(crate) struct Connection {
     pub input_offset: usize,
     /// Whether `input` may hold complete requests, as opposed to a part of one.
     pub has_backlog: bool,
+    /// The next request, if a job has parsed it.
+    pub parsed_frames: Option<Box<ParsedFrames>>,
     pub schedule: ConnectionSchedule,
     pub admission: Admission,
     /// For how long the request with the current grant has waited for memory.
@@ -160,7 +165,7 @@ impl Connection {
         let is_barrier_open = match self.barrier {
             Barrier::None => true,
             Barrier::EarlierReplies | Barrier::BlockingCommand => reservation_count == 0,
-            Barrier::FirstMap | Barrier::Closing => false,
+            Barrier::FirstMap | Barrier::Parsing | Barrier::Closing => false,
         };
         // A native connection refuses calls for stalled partitions before it pauses at twice the limit.
         // Stalled partitions therefore never pause it.

@@ -20,10 +20,11 @@ use crate::forwarding::tunnel::is_tunnel;
 use crate::frontend::connection::{Barrier, Connection, Identity};
 use crate::frontend::local::{CommandResult, needs_earlier_replies, needs_map};
 use crate::frontend::memory::Admission;
+use crate::frontend::parsing_jobs::needs_parsing_job;
 use crate::server::Phase;
 
 /// A parked request keeps an input buffer of this size instead of a copy. A smaller one would be mostly spare capacity.
-const MIN_SHARED_INPUT_BYTES: usize = 2 << 20;
+pub(crate) const MIN_SHARED_INPUT_BYTES: usize = 2 << 20;
 /// A native client gets a frame for each part of this size of an incomplete call, because its ping waits behind that call.
 const PROGRESS_REPORT_BYTES: usize = 64 << 10;
 
@@ -119,7 +120,7 @@ impl Server {
         if !connection.is_write_blocked && connection.unblocked_at <= connection.input_ages.stalled_since {
             connection.input_ages.record_stall(now);
         }
-        self.shared_input = (input.len() >= MIN_SHARED_INPUT_BYTES).then(|| SharedBuffer(input.clone()));
+        self.shared_input = (input.len() >= MIN_SHARED_INPUT_BYTES).then(|| SharedBuffer::new(input.clone()));
         let (consumed_bytes, stop) = self.execute_input(host, id, &input[start..]);
         self.shared_input = None;
         let Some(connection) = self.clients.modify_connection(id) else { return };
@@ -226,20 +227,13 @@ impl Server {
             Ok(ParsedRequest::Incomplete) => return Break(Stop::NeedsInput),
             Ok(ParsedRequest::Skipped { length }) => return Continue(length),
             Ok(ParsedRequest::Oversized { length, error }) => (length, Err(error.into())),
+            Ok(ParsedRequest::Request { length, frame }) if needs_parsing_job(&frame) => {
+                (length, self.execute_large_command(host, caller, &frame)?)
+            }
             Ok(ParsedRequest::Request { length, frame }) => {
                 let arguments = split_arguments(&frame);
                 let result = match resolve_command(&arguments) {
-                    Ok(command) if self.raise_barrier(caller, command) => return Break(Stop::Blocked),
-                    Ok(command) => {
-                        let started_at = self.now;
-                        let result = self.execute_command(host, caller, command, &frame);
-                        if command.spec.is_executable() && command.arguments.len() > 1 {
-                            self.clients.scheduler.has_read |= !command.is_write();
-                            self.replicator.record_stock_request();
-                        }
-                        self.record_usage(caller, &[command], length, started_at);
-                        result
-                    }
+                    Ok(command) => self.attempt_command(host, caller, command, &frame, length)?,
                     Err(_) if rushkv_resp::is_http_line(&arguments) => {
                         return self.fail_connection(host, caller.id, rushkv_resp::HTTP_ERROR);
                     }
@@ -257,6 +251,52 @@ impl Server {
             self.send_error(host, Origin::new_ordered(caller.id), error);
         }
         Continue(length)
+    }
+
+    /// Executes `command`, which is `length` bytes of the input, unless it must stay there.
+    #[inline(always)]
+    fn attempt_command(
+        &mut self,
+        host: &mut dyn Host,
+        caller: Caller,
+        command: Command<'_>,
+        frame: &[u8],
+        length: usize,
+    ) -> ControlFlow<Stop, CommandResult> {
+        if self.await_transaction_parsing(host, caller, command) || self.raise_barrier(caller, command) {
+            return Break(Stop::Blocked);
+        }
+        let started_at = self.now;
+        let result = self.execute_command(host, caller, command, frame);
+        if command.spec.is_executable() && command.arguments.len() > 1 {
+            self.clients.scheduler.has_read |= !command.is_write();
+            self.replicator.record_stock_request();
+        }
+        self.record_usage(caller, &[command], length, started_at);
+        Continue(result)
+    }
+
+    /// Like [`Self::attempt_command`], for a `frame` that a job parses. An inline command is too short for that.
+    #[cold]
+    fn execute_large_command(
+        &mut self,
+        host: &mut dyn Host,
+        caller: Caller,
+        frame: &[u8],
+    ) -> ControlFlow<Stop, CommandResult> {
+        let result = match self.await_parsing(host, caller, frame) {
+            true => Break(Stop::Blocked),
+            false => self
+                .visit_parsed_frames(caller, frame, |server, frame, commands| {
+                    server.attempt_command(host, caller, commands[0], frame, frame.len())
+                })
+                .unwrap_or_else(|error| Continue(Err(error))),
+        };
+        if result.is_break() {
+            let connection = self.clients.modify_connection(caller.id).expect("the caller is connected");
+            connection.parser.repeat_request(frame.len());
+        }
+        result
     }
 
     #[inline]
@@ -297,8 +337,7 @@ impl Server {
         command: Command<'_>,
         frame: &[u8],
     ) -> CommandResult {
-        self.check_command(caller.identity, command)?;
-        let slot = command.compute_slot()?;
+        let slot = self.authorize_command(caller.identity, command)?;
         let is_keyless = slot.is_none() && command.get_script_command().is_none();
         let is_subscribed_mode = caller.is_subscriber && caller.protocol == Protocol::Resp2;
         if caller.is_queuing || is_subscribed_mode || is_keyless || !command.spec.is_executable() {
@@ -328,6 +367,11 @@ impl Server {
             ClientFrame::Call(call) if let Some(tag) = native::parse_abandonment(&call) => {
                 self.abandon_pop(caller.id, tag)
             }
+            ClientFrame::Call(call)
+                if needs_parsing_job(call.commands) && self.await_parsing(host, caller, call.commands) =>
+            {
+                return Break(Stop::Blocked);
+            }
             ClientFrame::Call(call) => {
                 self.counters.commands += 1;
                 let origin = Origin {
@@ -335,13 +379,13 @@ impl Server {
                     read_mode: call.read_mode,
                     ..Origin::new_ordered(caller.id)
                 };
-                let execute = |commands: &[Command<'_>]| {
-                    let started_at = self.now;
-                    let result = self.execute_call(host, caller.identity, origin, &call, commands);
-                    self.record_usage(caller, commands, length, started_at);
+                let execute = |server: &mut Self, frames: &[u8], commands: &[Command<'_>]| {
+                    let (started_at, call) = (server.now, native::Call { commands: frames, ..call });
+                    let result = server.execute_call(host, caller.identity, origin, &call, commands);
+                    server.record_usage(caller, commands, length, started_at);
                     result
                 };
-                if let Err(error) = visit_commands(call.commands, execute).flatten() {
+                if let Err(error) = self.visit_parsed_frames(caller, call.commands, execute).flatten() {
                     self.send_error(host, origin, error);
                 }
             }
@@ -468,6 +512,7 @@ pub(crate) struct Caller {
     pub is_queuing: bool,
     pub has_unanswered_requests: bool,
     pub is_subscriber: bool,
+    pub has_parsed_frames: bool,
 }
 
 impl Caller {
@@ -480,6 +525,7 @@ impl Caller {
             is_queuing: connection.session.is_queuing(),
             has_unanswered_requests: connection.output.get_reservation_count() > 0,
             is_subscriber: connection.session.subscriber.is_some(),
+            has_parsed_frames: connection.parsed_frames.is_some(),
         }
     }
 }

@@ -7,6 +7,7 @@ pub(crate) mod input;
 pub(crate) mod local;
 pub(crate) mod lookahead;
 pub(crate) mod memory;
+pub(crate) mod parsing_jobs;
 pub(crate) mod permissions;
 pub(crate) mod replies;
 pub(crate) mod reply_queue;

@@ -30,7 +30,7 @@ impl Server {
 
     /// Returns the user whose restrictions apply, or `None` if there are no restrictions.
     #[inline]
-    fn get_user(&self, identity: Identity) -> CommandResult<Option<&User>> {
+    pub(crate) fn get_user(&self, identity: Identity) -> CommandResult<Option<&User>> {
         match identity {
             Identity::Unauthenticated => Err(NOT_AUTHENTICATED_ERROR.into()),
             Identity::Unrestricted => Ok(None),
@@ -38,28 +38,15 @@ impl Server {
         }
     }
 
-    /// Returns an error that names `command_name` unless `identity` has at least `role`. A user with key
-    /// prefixes is never an admin, because admin commands reveal or change all keys.
+    /// Returns an error that names `command_name` unless `identity` has at least `role`.
     pub(crate) fn check_role(&self, identity: Identity, role: UserRole, command_name: &str) -> CommandResult {
-        match self.get_user(identity)? {
-            Some(user) if user.role < role || (role == UserRole::Admin && !user.key_prefixes.is_empty()) => {
-                Err(format!(
-                    "NOPERM User {} has no permissions to run the '{command_name}' command",
-                    user.name
-                )
-                .into())
-            }
-            _ => Ok(()),
-        }
+        self.get_user(identity)?.map_or(Ok(()), |user| user.check_role(role, command_name))
     }
 
     /// Returns an error unless `identity` may access `key`.
     #[inline]
     pub(crate) fn check_key(&self, identity: Identity, key: &[u8]) -> CommandResult {
-        match self.get_user(identity)? {
-            Some(user) if !user.can_access_key(key) => Err("NOPERM No permissions to access a key".into()),
-            _ => Ok(()),
-        }
+        self.get_user(identity)?.map_or(Ok(()), |user| user.check_key(key))
     }
 
     /// Returns the prefixes of the keys and channels that the authenticated `identity` may use. None permit all.
@@ -75,7 +62,35 @@ impl Server {
     /// Returns an error unless `identity` may run `command` on all of its keys.
     #[inline]
     pub(crate) fn check_command(&self, identity: Identity, command: Command<'_>) -> CommandResult {
-        if identity == Identity::Unrestricted || !needs_authentication(command) {
+        match identity {
+            Identity::Unauthenticated if needs_authentication(command) => Err(NOT_AUTHENTICATED_ERROR.into()),
+            Identity::Unauthenticated | Identity::Unrestricted => Ok(()),
+            Identity::User(index) => self.settings.users[index].check_command(command),
+        }
+    }
+}
+
+impl User {
+    /// A user with key prefixes is never an admin, because admin commands reveal or change all keys.
+    fn check_role(&self, role: UserRole, command_name: &str) -> CommandResult {
+        if self.role < role || (role == UserRole::Admin && !self.key_prefixes.is_empty()) {
+            let name = &self.name;
+            return Err(
+                format!("NOPERM User {name} has no permissions to run the '{command_name}' command").into()
+            );
+        }
+        Ok(())
+    }
+
+    #[inline]
+    fn check_key(&self, key: &[u8]) -> CommandResult {
+        if self.can_access_key(key) { Ok(()) } else { Err("NOPERM No permissions to access a key".into()) }
+    }
+
+    /// Returns an error unless the user may run `command` on all of its keys.
+    #[inline]
+    pub(crate) fn check_command(&self, command: Command<'_>) -> CommandResult {
+        if !needs_authentication(command) {
             return Ok(());
         }
         let role = match command.spec {
@@ -83,13 +98,10 @@ impl Server {
             spec if spec.is_write() => UserRole::ReadWrite,
             _ => UserRole::ReadOnly,
         };
-        self.check_role(identity, role, command.spec.name)?;
-        if !command
-            .iter_channels()
-            .all(|channel| is_channel_permitted(self.get_key_prefixes(identity), channel))
-        {
+        self.check_role(role, command.spec.name)?;
+        if !command.iter_channels().all(|channel| is_channel_permitted(&self.key_prefixes, channel)) {
             return Err(CHANNEL_PERMISSION_ERROR.into());
         }
-        command.get_keys().iter().try_for_each(|key| self.check_key(identity, key))
+        command.get_keys().iter().try_for_each(|key| self.check_key(key))
     }
 }

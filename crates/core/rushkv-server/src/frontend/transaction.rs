@@ -1,8 +1,9 @@
 //! The requests of WATCH and EXEC. The state of a transaction is in `rushkv-session`.
 
 use std::ops::ControlFlow::{self, Break, Continue};
+use std::sync::Arc;
 
-use rushkv_commands::{Command, WATCH_CHUNK_KEY_COUNT, encode_version_reads};
+use rushkv_commands::{Command, SharedBuffer, WATCH_CHUNK_KEY_COUNT, encode_version_reads};
 use rushkv_replication::TransactionToken;
 use rushkv_resp::native::Watches;
 use rushkv_resp::{Reply, ReplyWriter};
@@ -15,6 +16,7 @@ use crate::executor::execution::Submission;
 use crate::executor::request::{Destination, Operation, Origin, RequestHeader, WatchRole, visit_commands};
 use crate::executor::tasks::TaskKind;
 use crate::executor::waiting::Wait;
+use crate::frontend::input::MIN_SHARED_INPUT_BYTES;
 use crate::frontend::local::{CommandResult, Invocation};
 
 /// The time in which all servers learn that this one has become a primary. A library that loads a slot map without this
@@ -224,10 +226,14 @@ impl Server {
 pub(crate) fn run_exec(
     server: &mut Server,
     call: &mut Invocation<'_>,
-    transaction: &Transaction,
+    transaction: &mut Transaction,
 ) -> CommandResult {
-    let (frames, watches) = (transaction.get_frames(), transaction.get_watches());
-    visit_commands(frames, |commands| {
+    // A request that waits, and its job, share large frames instead of copying them.
+    let frames = Arc::new(transaction.take_frames());
+    let buffer = (frames.len() >= MIN_SHARED_INPUT_BYTES).then(|| SharedBuffer::new(frames.clone()));
+    let shared_input = std::mem::replace(&mut server.shared_input, buffer);
+    let result = server.visit_parsed_frames(call.caller, &frames, |server, frames, commands| {
+        let watches = transaction.get_watches();
         let slot = server.validate_commands(call.caller.identity, watches, commands)?;
         if slot.is_none()
             || transaction.is_bound_by_channels() && !server.get_caller(call).has_checked_watches
@@ -239,7 +245,9 @@ pub(crate) fn run_exec(
         let submission =
             Submission { protocol: call.caller.protocol, watches: watches.as_bytes(), ..submission };
         server.submit_commands(call.host, slot, submission)
-    })?
+    });
+    server.shared_input = shared_input;
+    result?
 }
 
 pub(crate) fn run_watch(server: &mut Server, call: &mut Invocation<'_>, keys: &[&[u8]]) -> CommandResult {

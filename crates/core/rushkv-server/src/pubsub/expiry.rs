@@ -1,6 +1,6 @@
 //! Deletes expired keys on time while subscribers receive keyspace notifications. The sweep could take minutes to find them.
 //!
-//! A primary remembers the deadlines that it has written since, as far as they fit. The sweep remains responsible for all others.
+//! A primary remembers the deadlines that it writes and that the sweep reads, as far as they fit. The sweep deletes all other keys.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -31,7 +31,7 @@ pub(crate) struct ExpiryTimers {
 }
 
 impl ExpiryTimers {
-    pub(super) fn set_deadline(&mut self, key: &[u8], deadline: WallTime) {
+    pub(crate) fn set_deadline(&mut self, key: &[u8], deadline: WallTime) {
         self.remove_timer(key);
         let key = Arc::<[u8]>::from(key);
         self.memory_bytes += TIMER_OVERHEAD_BYTES + key.len();
@@ -54,6 +54,9 @@ impl ExpiryTimers {
 impl Server {
     /// Starts the due deletions, and returns the time of the next.
     pub(super) fn advance_expiry_timers(&mut self, host: &mut dyn Host) -> Instant {
+        if self.store.update_deadline_listing(self.pubsub.receives_events, self.now) {
+            self.replicator.request_checkpoint();
+        }
         for started_count in 0..DELETIONS_PER_TURN {
             let timers = &mut self.pubsub.expiry_timers;
             let wall_time = self.replicator.get_wall_clock().get_earliest_time(self.now);

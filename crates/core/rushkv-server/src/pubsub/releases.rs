@@ -149,7 +149,7 @@ impl Server {
         let version = self.store.get_reply_version();
         match commit_dependency.max(self.uncommitted.find_last_version(header.partition)) {
             Some(dependency) => {
-                self.await_commit(request, Dependency::OtherEntry(dependency), version, reply);
+                self.await_commit(request, Dependency::OtherEntry(dependency), version, reply.into());
                 self.defer_publications(header.partition);
             }
             None => {

@@ -380,7 +380,7 @@ impl Server {
             request,
             Dependency::OwnEntry(entry),
             Version::NONE,
-            &encode_reply(status, TransferData::None),
+            encode_reply(status, TransferData::None).into(),
         );
     }
 

@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use rushkv_commands::match_glob_until;
 use rushkv_types::driver::{Host, JobLane, JobOutput};
 use rushkv_types::storage::{Engine, StorageResult};
-use rushkv_types::{Duration, Instant, JobProgress, PartitionId, Version};
+use rushkv_types::{Instant, JobProgress, PartitionId, Version};
 
 use super::fragmenting::FragmentedWrite;
 use super::loads::LoadJob;
@@ -22,8 +22,6 @@ use crate::{KeyPage, KeyScan, PayloadSource, StoreEvent, Ticket, UnappliedEntrie
 
 /// A key scan with a longer pattern may take seconds, so it must not occupy a thread that background work needs.
 const MAX_BULK_PATTERN_BYTES: usize = 128;
-/// The pause after a step of the sweep in which at least a tenth of the keys had expired.
-const URGENT_SWEEP_INTERVAL: Duration = Duration::from_millis(1);
 
 /// The output of a successful job.
 pub(super) enum Completion {
@@ -46,6 +44,7 @@ pub(super) fn submit_job(
 impl Store {
     /// Starts to serve a partition. Requests wait for the replay of `entries`, unless a backup's cache has them.
     pub fn promote_partition(&mut self, host: &mut dyn Host, id: PartitionId, entries: UnappliedEntries) {
+        self.queue_deadline_listing(id, entries.last_version);
         if !self.has_backup(id) {
             return self.insert_partition(host, id, entries);
         }
@@ -253,6 +252,7 @@ impl Store {
             let expired_count = self.update_partition(id, |partition, workspace| {
                 partition.expired_keys.clear();
                 if !partition.is_open {
+                    page.deadlines.clear();
                     return 0;
                 }
                 partition.sweep.record_page(&page);
@@ -273,14 +273,8 @@ impl Store {
             if expired_count > 0 {
                 self.events.push_back((id, StoreEvent::KeysExpired(id)));
             }
-            if page.next_cursor == 0 {
-                interval =
-                    self.compute_pause_after_pass(page.header_count).max(URGENT_SWEEP_INTERVAL.min(interval));
-            }
-            if expired_count > 0 && expired_count * 10 >= page.header_count {
-                host.count_event("store_sweep_accelerated");
-                interval = interval.min(URGENT_SWEEP_INTERVAL);
-            }
+            interval = self.choose_sweep_pause(host, id, &page, expired_count);
+            self.report_deadlines(id, page.deadlines);
         }
         (self.sweep.ticket, self.sweep.deadline) = (None, host.read_clock() + interval);
     }

@@ -566,6 +566,10 @@ fn classify_read(is_time_doubtful: bool, dependency: Version) -> Outcome<'static
 
 #[inline]
 fn count_argument_bytes(request: &Request<'_>) -> usize {
+    // The arguments of a parsed buffer are too many for the event loop.
+    if let Some(buffer) = request.options.buffer.filter(|buffer| buffer.get_commands().is_some()) {
+        return buffer.0.len();
+    }
     let arguments = request.body.get_commands().iter().flat_map(|command| command.arguments);
     arguments.map(|argument| argument.len()).sum()
 }

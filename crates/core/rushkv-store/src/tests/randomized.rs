@@ -93,6 +93,7 @@ impl Simulation {
             page_elements: random.draw_between(1, 5) as usize,
             sweep_interval: Duration::from_millis(random.draw_below(400)),
             record_grace_period: StoreSettings::default().record_grace_period,
+            sweep_pass_duration: Duration::from_secs(1),
             sweep_headers: random.draw_between(1, 20) as usize,
             memory_limit: None,
             max_inline_loads: [0, 32][seed as usize / 2 % 2],
@@ -325,7 +326,7 @@ impl Simulation {
                     }
                 }
                 StoreEvent::KeysExpired(_) => self.check_sweep(),
-                StoreEvent::KeysLoaded(_) => {}
+                StoreEvent::KeysLoaded(_) | StoreEvent::DeadlinesFound(_) => {}
                 event => panic!("unexpected event {event:?}"),
             }
         }

@@ -384,6 +384,31 @@ fn known_issue_large_values_slow_the_sweep() {
     assert_eq!(harness.store.get_key_count(PARTITION), Some(490), "expired keys remain");
 }
 
+#[test]
+fn the_sweep_aims_at_the_duration_of_a_pass_while_it_finds_expired_keys() {
+    let sweep_pass_duration = rushkv_types::Duration::from_secs(2);
+    let settings = StoreSettings { sweep_headers: 20, sweep_pass_duration, ..StoreSettings::default() };
+    let mut harness = Harness::new(settings, 1);
+    harness.run_turn();
+    for index in 0..4_000 {
+        let ttl_ms = if index % 100 == 0 { 100 } else { 1_000_000 };
+        harness.run_command(&format!("SET key{index} v PX {ttl_ms}"));
+    }
+    restart_cold(&mut harness);
+    let mut count_steps = |elapsed_ms| {
+        let job_count = harness.host.job_count;
+        harness.wall_time += elapsed_ms;
+        run_sweep_turns(&mut harness, 500);
+        harness.run_checkpoint();
+        (harness.host.job_count - job_count, harness.store.get_key_count(PARTITION))
+    };
+    // A pass has 200 steps, and the usual pause is five turns.
+    assert!(matches!(count_steps(0), (..=101, Some(4_000))));
+    assert_eq!(count_steps(100).1, Some(3_960));
+    count_steps(0);
+    assert!(count_steps(0).0 <= 101);
+}
+
 fn run_sweep_turns(harness: &mut Harness, turn_count: usize) {
     for _ in 0..turn_count {
         harness.run_turn();

@@ -1,7 +1,6 @@
 //! Open bugs, each as a script of the correct behavior that is expected to fail. Others are beside the scripts of their rule.
 
 use rushkv_sim::driver::{Endpoint, LinkEffect};
-use rushkv_sim::plan::FaultKind;
 
 use crate::harness::{CRASH, MANAGERS, POWER_LOSS, Script};
 
@@ -81,21 +80,6 @@ fn known_issue_backup_redirects_read_only_scripts_before_the_finalization() {
     assert_eq!(script.execute_in_session(session, "READONLY"), "OK");
     let reply = script.execute_in_session(session, "EVAL_RO return(7) 1 {a}");
     assert_ne!(reply, "MOVED", "the backup redirects a read-only script");
-}
-
-#[test]
-#[should_panic(expected = "the expired event is late")]
-fn known_issue_expired_event_is_late_after_a_change_of_primary() {
-    let mut script = Script::start_cluster(1, |plan| plan.topology.server_count = 4);
-    let [primary, backup, _] = script.get_members();
-    let [writer, subscriber] = [primary, backup].map(|server| script.open_session(server));
-    assert_eq!(script.execute_in_session(subscriber, "CONFIG SET notify-keyspace-events Ex"), "OK");
-    script.execute_in_session(subscriber, "SUBSCRIBE __keyevent@0__:expired");
-    script.run_for(500);
-    assert_eq!(script.execute_in_session(writer, "SET {e} 1 PX 3000"), "OK");
-    script.inject_fault(&[primary], FaultKind::Drain, LONG_OUTAGE_MS);
-    script.run_for(3_300);
-    assert!(!script.simulation.operator.sessions[&subscriber].0.is_empty(), "the expired event is late");
 }
 
 #[test]

@@ -35,6 +35,7 @@ mod map_distribution;
 mod membership;
 mod networks;
 mod overload;
+mod parsing_jobs;
 mod placement_groups;
 mod probes;
 mod pubsub;

@@ -219,3 +219,37 @@ fn planned_change_loses_no_message_that_arrives_after_those_of_the_successor() {
         script.impair_link(&[script.get_primary()], &[hub], LinkEffect::DelayMs(30), 1_000);
     });
 }
+
+/// Requires an `expired` event within 300 ms of its deadline, which passes after `fault` at the primary. The key is written before
+/// the subscription unless there is a fault.
+fn check_expired_event(fault: Option<FaultKind>) {
+    let mut script = Script::start_cluster(1, |plan| plan.topology.server_count = 4);
+    let [primary, backup, _] = script.get_members();
+    let [writer, subscriber] = [primary, backup].map(|server| script.open_session(server));
+    let write_key =
+        |script: &mut Script| assert_eq!(script.execute_in_session(writer, "SET {e} 1 PX 3000"), "OK");
+    if fault.is_none() {
+        write_key(&mut script);
+    }
+    assert_eq!(script.execute_in_session(subscriber, "CONFIG SET notify-keyspace-events Ex"), "OK");
+    script.execute_in_session(subscriber, "SUBSCRIBE __keyevent@0__:expired");
+    if let Some(fault) = fault {
+        script.run_for(500);
+        write_key(&mut script);
+        script.inject_fault(&[primary], fault, 600_000);
+    }
+    script.run_for(2_800);
+    assert!(script.simulation.operator.sessions[&subscriber].0.is_empty(), "the expired event is early");
+    script.run_for(500);
+    assert!(!script.simulation.operator.sessions[&subscriber].0.is_empty(), "the expired event is late");
+}
+
+#[test]
+fn expired_event_is_on_time_after_a_change_of_primary() {
+    check_expired_event(Some(FaultKind::Drain));
+}
+
+#[test]
+fn expired_event_is_on_time_for_a_key_from_before_the_subscription() {
+    check_expired_event(None);
+}

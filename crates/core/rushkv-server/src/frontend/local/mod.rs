@@ -116,7 +116,7 @@ impl Server {
                 self.replicator.get_wall_clock().get_timestamp(self.now),
                 &mut call.writer,
             ),
-            Action::Commit(transaction) => transaction::run_exec(self, call, &transaction)?,
+            Action::Commit(mut transaction) => transaction::run_exec(self, call, &mut transaction)?,
             Action::Watch(keys) => transaction::run_watch(self, call, keys)?,
             Action::Login(login) => client::run_login(self, call, login)?,
             Action::SetReplyMode(mode) => self.get_caller(call).output.reply_mode.set_mode(mode),
