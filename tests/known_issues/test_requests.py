@@ -110,7 +110,6 @@ class RequestTest(unittest.TestCase):
             self.assertNotEqual(popped_item, b"job", "a later write has taken the item")
             consumer.read_reply()
 
-    @known_issue("has passed the error")
     def test_write_fails_behind_an_unread_error_that_a_scan_follows(self) -> None:
         cluster = self.start_cluster()
         proxy = self.enterContext(cluster.run_proxy())

@@ -9,7 +9,7 @@ import time
 import unittest
 from unittest.mock import patch
 
-from connection import Connection
+from connection import Connection, ErrorReply
 from dev_cluster import DevCluster, fetch_metrics, wait_until
 from known_issue import known_issue
 
@@ -92,6 +92,25 @@ class SlowLinkTest(unittest.TestCase):
         time.sleep(1)
         size = second.execute_command("STRLEN", "key")
         self.assertNotEqual(size, 350_000, "the uncertain write has overwritten a later one")
+
+    @known_issue("has passed the error")
+    def test_write_of_a_remote_client_of_the_proxy_fails_behind_an_unread_error(self) -> None:
+        cluster = self.enterContext(DevCluster(3, 1))
+        cluster.wait_until_healthy()
+        # Like a remote kernel, the relay accepts replies that the client has not read.
+        address = self.start_relay(self.enterContext(cluster.run_proxy()).address)
+        connection = self.enterContext(contextlib.closing(Connection(address)))
+        wait_until(lambda: connection.execute_command("SET", "key", "initial") == b"OK", "the first write")
+        with contextlib.ExitStack() as stack:
+            for server in cluster.servers:
+                stack.enter_context(server.keep_frozen())
+            time.sleep(0.1)
+            connection.send_commands([("SET", "key", "first")])
+            time.sleep(3)
+        cluster.wait_until_healthy()
+        connection.send_commands([("SET", "key", "second")])
+        self.assertIsInstance(connection.read_reply(), ErrorReply)
+        self.assertIn("an earlier command", str(connection.read_reply()), "the write has passed the error")
 
     @known_issue("copies start again|primaries change|writes fail")
     def test_saturated_links_cause_no_failover_aborted_copy_or_failed_write(self) -> None:

@@ -41,7 +41,7 @@ const PRESSURE_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 const PROGRESS_REPORT_INTERVAL: Duration = Duration::from_millis(50);
 /// The interval at which a connection of a stopping proxy checks whether it may close.
 const CLOSE_CHECK_INTERVAL: Duration = Duration::from_millis(5);
-/// The first interval at which a connection with paused output checks whether its client has read. It grows with the pause.
+/// The first interval at which a connection checks whether its client has read an error. It grows with the wait.
 const MIN_PAUSE_CHECK_INTERVAL: Duration = Duration::from_millis(1);
 /// The input up to which a stopping proxy withholds its refusals, so that a client that waits for them stops sending.
 const MAX_WITHHELD_INPUT_BYTES: usize = 1 << 20;
@@ -154,7 +154,7 @@ struct Connection<Stream> {
     replied_at: Instant,
     /// When the client last restarted the reply timeout of the calls.
     progress_reported_at: Instant,
-    /// The offset and the start of the latest pause of the output within an error.
+    /// The offset of the latest error for which the output has withheld its last byte, and the start of that pause.
     output_pause: (u64, Instant),
     admission: Admission,
     stop_listener: StopListener,
@@ -236,7 +236,6 @@ impl<Stream: AsyncRead + AsyncWrite + Unpin> Connection<Stream> {
             }
             self.session.collect_replies(&mut self.socket.output);
             let is_waiting = self.is_client_waiting();
-            self.release_failed_slots()?;
             self.refuse_abandoned_writes().await?;
             self.is_stopping = self.stop_listener.is_stopping();
             let now = read_clock();
@@ -258,8 +257,7 @@ impl<Stream: AsyncRead + AsyncWrite + Unpin> Connection<Stream> {
                 }
                 continue;
             }
-            let pause_offset = self.plan_output_pause(&stop, now);
-            if self.detect_drained_input().await? {
+            if !self.session.requests.failed_slots.is_empty() && self.release_failed_slots(now).await? {
                 continue;
             }
             self.session.requests.set_reading_ahead(self.has_unread_input && stop == Stop::NeedsInput);
@@ -288,10 +286,8 @@ impl<Stream: AsyncRead + AsyncWrite + Unpin> Connection<Stream> {
             // Neither a call nor the client may wake this connection again.
             let needs_timer = !has_reply_memory
                 || pressure == Pressure::Moderate && self.socket.is_write_blocked && !has_input_room;
-            // A client whose input is not read may be unable to read its output.
-            self.socket.output.pause_offset = pause_offset.filter(|_| should_read);
             self.wait_for_progress(should_read, needs_memory, needs_timer, &stop).await?;
-            self.socket.output.pause_offset = None;
+            self.socket.output.withholds_last_byte = false;
         }
     }
 
@@ -338,55 +334,36 @@ impl<Stream: AsyncRead + AsyncWrite + Unpin> Connection<Stream> {
         Ok(self.resend_risk.permits_close(work, read_clock()))
     }
 
-    /// Returns the offset within an error at which the output pauses until a local client has read up to it. See `failed_slots.rs`.
-    fn plan_output_pause(&mut self, stop: &Stop, now: Instant) -> Option<u64> {
-        let (failed_slots, socket) = (&mut self.session.requests.failed_slots, &self.socket);
-        let offset = failed_slots.get_pause_offset()?;
-        let (sent_offset, end_offset) = (socket.output.get_sent_offset(), socket.output.get_end_offset());
-        if *stop != Stop::NeedsInput
+    /// Releases the failed slots if the client has read the errors and no input is left, or else withholds the last byte of the
+    /// output during the next wait. Returns true if that check has read further input. See [`super::failed_slots`].
+    async fn release_failed_slots(&mut self, now: Instant) -> io::Result<bool> {
+        let (requests, socket) = (&mut self.session.requests, &mut self.socket);
+        let error_offset = requests.failed_slots.get_error_offset();
+        // In each case, another reply will follow or no request will start.
+        if !socket.input.get_bytes().is_empty()
+            || requests.has_unreported_failure()
+            || error_offset > socket.output.get_end_offset()
+            || socket.input.is_closed
+            || self.session.is_closing
             || self.is_stopping
-            || sent_offset > offset
-            || end_offset > offset + CHUNK_BYTES as u64
         {
-            return None;
+            return Ok(false);
         }
-        if socket.tcp_state.count_peer_unread_bytes()? == 0 && sent_offset == offset {
-            // Input that the client has sent before that read is in the socket by now.
-            failed_slots.is_input_drained = false;
-            return None;
+        // This order matters: whatever the client has sent before it read up to `read_offset` is in the socket by now.
+        let read_offset = socket.estimate_read_offset()?;
+        if socket.tcp_state.count_unread_bytes()? > 0 {
+            return Ok(false);
         }
-        if self.output_pause.0 != offset {
-            self.output_pause = (offset, now);
+        // TLS may hold input that the kernel no longer counts.
+        if poll_fn(|context| Poll::Ready(socket.poll_input(context))).await?.is_ready() {
+            return Ok(true);
         }
-        Some(offset)
-    }
-
-    /// Records it if the input is empty after a failure. Returns true if that check has read further input.
-    async fn detect_drained_input(&mut self) -> io::Result<bool> {
-        if !self.session.requests.failed_slots.is_empty()
-            && !self.session.requests.failed_slots.is_input_drained
-            && self.socket.input.get_bytes().is_empty()
-            && self.socket.tcp_state.count_unread_bytes()? == 0
-        {
-            // TLS may hold input that the kernel no longer counts.
-            if let Poll::Ready(1..) = poll_fn(|context| Poll::Ready(self.socket.poll_input(context))).await? {
-                return Ok(true);
-            }
-            self.session.requests.failed_slots.is_input_drained = true;
+        requests.failed_slots.record_drained_input(read_offset);
+        socket.output.withholds_last_byte = !requests.failed_slots.is_empty();
+        if self.output_pause.0 != error_offset {
+            self.output_pause = (error_offset, now);
         }
         Ok(false)
-    }
-
-    /// Lets the commands of the failed slots run again, if new input does not belong to the pipeline of the failure.
-    fn release_failed_slots(&mut self) -> io::Result<()> {
-        let requests = &mut self.session.requests;
-        if requests.failed_slots.is_input_drained && !self.socket.input.get_bytes().is_empty() {
-            match requests.has_unreported_failure() {
-                true => requests.failed_slots.is_input_drained = false,
-                false => requests.failed_slots.record_input(self.socket.estimate_read_offset()?),
-            }
-        }
-        Ok(())
     }
 
     /// Reads the backlog of the stall that began at `started_at`, because a full receive window keeps the end of the input in the
@@ -747,7 +724,7 @@ impl<Stream: AsyncRead + AsyncWrite + Unpin> Connection<Stream> {
         let mut spare_memory = needs_memory.then(|| Box::pin(self.account.wait_for_spare_memory()));
         let check_interval = if self.is_stopping { CLOSE_CHECK_INTERVAL } else { PRESSURE_CHECK_INTERVAL };
         let output_delay = self.get_output_delay();
-        let pause_interval = self.socket.output.pause_offset.map(|_| {
+        let pause_interval = self.socket.output.withholds_last_byte.then(|| {
             ((read_clock() - self.output_pause.1) / 4)
                 .clamp(MIN_PAUSE_CHECK_INTERVAL, PRESSURE_CHECK_INTERVAL)
         });

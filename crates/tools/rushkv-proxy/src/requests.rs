@@ -133,7 +133,7 @@ impl Requests {
 
     /// Returns whether the error of a failed request waits behind an unanswered request.
     pub fn has_unreported_failure(&self) -> bool {
-        self.pipeline.has_failed_steps()
+        self.pipeline.get_failed_step_count() > 0
     }
 
     /// Returns whether any call is unfinished. Each holds a clone of the sender.
@@ -233,10 +233,12 @@ impl Requests {
         for (id, result) in
             first_result.into_iter().chain(std::iter::from_fn(|| self.receiver.try_recv().ok()))
         {
-            if result.is_err() {
+            // The error of a batch takes effect only with the result of its predecessor.
+            let failed_count = self.pipeline.get_failed_step_count();
+            self.pipeline.complete_batch(id, result);
+            if self.pipeline.get_failed_step_count() > failed_count {
                 self.failed_slots.add_slots([id.slot]);
             }
-            self.pipeline.complete_batch(id, result);
         }
         Poll::Ready(())
     }

@@ -62,8 +62,8 @@ pub struct Output {
     uncharged_bytes: usize,
     /// The total length of the chunks that have been sent and removed.
     removed_bytes: u64,
-    /// The offset from which no byte is sent for now.
-    pub pause_offset: Option<u64>,
+    /// Whether the last byte is not sent for now. See [`super::failed_slots`].
+    pub withholds_last_byte: bool,
     pub unwritten_pops: UnwrittenPops,
 }
 
@@ -87,7 +87,7 @@ impl Output {
     }
 
     fn has_sendable_bytes(&self) -> bool {
-        !self.chunks.is_empty() && self.pause_offset.is_none_or(|offset| offset > self.get_sent_offset())
+        self.byte_count - self.offset > usize::from(self.withholds_last_byte)
     }
 
     pub fn copy_reply(&mut self, reply: &[u8]) {
@@ -124,8 +124,8 @@ impl Output {
         context: &mut Context<'_>,
     ) -> Poll<io::Result<usize>> {
         let first_bytes = &self.chunks[0][self.offset..];
-        if let Some(offset) = self.pause_offset {
-            let length = first_bytes.len().min((offset - self.get_sent_offset()) as usize);
+        if self.withholds_last_byte {
+            let length = first_bytes.len() - usize::from(self.chunks.len() == 1);
             return stream.poll_write(context, &first_bytes[..length]);
         }
         if self.chunks.len() == 1 {
@@ -261,8 +261,12 @@ impl<Stream: AsyncRead + AsyncWrite + Unpin> Socket<Stream> {
         })
     }
 
-    /// Returns the offset up to which the client may have read its replies. With TLS it is too low while any is unread.
+    /// Returns the offset up to which the client has read its replies, or the kernel of a remote one has acknowledged them. With
+    /// TLS it is too low while any is unread.
     pub fn estimate_read_offset(&self) -> io::Result<u64> {
+        if self.needs_flush {
+            return Ok(0);
+        }
         Ok(self.output.get_sent_offset().saturating_sub(self.tcp_state.count_unread_output_bytes()? as u64))
     }
 

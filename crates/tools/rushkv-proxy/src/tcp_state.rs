@@ -63,7 +63,7 @@ impl TcpState {
     }
 
     /// Returns the bytes that a local client has received and not read, or `None` for any other client.
-    pub fn count_peer_unread_bytes(self) -> Option<usize> {
+    fn count_peer_unread_bytes(self) -> Option<usize> {
         // SAFETY: The connection that holds this value also owns the socket.
         let fd = unsafe { BorrowedFd::borrow_raw(self.0?) };
         let socket = SockRef::from(&fd);

@@ -94,9 +94,9 @@ impl<Token> Pipeline<Token> {
         self.steps.get_step_count()
     }
 
-    /// Returns whether a result that has not been removed is an error.
-    pub fn has_failed_steps(&self) -> bool {
-        self.steps.has_failed_steps()
+    /// Returns the number of errors among the results that have not been removed.
+    pub fn get_failed_step_count(&self) -> usize {
+        self.steps.get_failed_step_count()
     }
 
     /// Returns the size of the commands of the unanswered steps.

@@ -73,8 +73,8 @@ impl<Token> Steps<Token> {
         self.entries.back_mut().map(|step| &mut step.token)
     }
 
-    pub fn has_failed_steps(&self) -> bool {
-        !self.errors.is_empty()
+    pub fn get_failed_step_count(&self) -> usize {
+        self.errors.len()
     }
 
     pub fn get_table_bytes(&self) -> usize {

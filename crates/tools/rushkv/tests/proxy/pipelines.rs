@@ -174,21 +174,22 @@ fn wait_for_unread_lines(client: &PlainClient, line_count: usize) {
     .unwrap();
 }
 
-/// Returns a client whose first write has failed after the call timeout, with the error unread. Later writes would succeed.
-fn start_failed_pipeline() -> (Proxy, PlainClient) {
+/// Returns a client whose first write has failed after the call timeout, with the error unread. `later_requests` follow that write.
+/// Later writes would succeed.
+fn start_failed_pipeline(later_requests: &str) -> (Proxy, PlainClient) {
     let (proxy, calls) = start_mock_cluster(|call| {
         (!call.commands.ends_with(b"first\r\n")).then(|| b"*1\r\n+OK\r\n".to_vec())
     });
     std::thread::spawn(move || calls.into_iter().for_each(drop));
     let mut client = proxy.connect();
-    client.stream.write_all(b"SET a first\r\n").unwrap();
-    wait_for_unread_lines(&client, 1);
+    client.stream.write_all(format!("SET a first\r\n{later_requests}").as_bytes()).unwrap();
+    client.stream.peek(&mut [0]).unwrap();
     (proxy, client)
 }
 
 #[test]
 fn bursts_behind_a_failed_write_fail_until_the_client_has_read_the_errors() {
-    let ((_proxy, mut client), burst_count, burst_length) = (start_failed_pipeline(), 4, 20);
+    let ((_proxy, mut client), burst_count, burst_length) = (start_failed_pipeline(""), 4, 20);
     for index in 1..=burst_count {
         // The gap exceeds the delay of an acknowledgement.
         std::thread::sleep(Duration::from_millis(250));
@@ -203,20 +204,39 @@ fn bursts_behind_a_failed_write_fail_until_the_client_has_read_the_errors() {
     client.assert_replies(&[("SET a new", "OK")]);
 }
 
-#[test]
-fn last_burst_fails_if_the_client_reads_before_the_proxy_reads_the_burst() {
-    let (proxy, mut client) = start_failed_pipeline();
+/// Sends a write behind an unread error and `request`, and reads the available replies before the proxy can read that write.
+fn check_write_behind_unread_error(request: &str) {
+    let (proxy, mut client) = start_failed_pipeline(request);
+    // The proxy meanwhile starts `request`.
+    std::thread::sleep(Duration::from_millis(50));
     let mut replies = Vec::new();
     proxy.run_while_frozen(|| {
         client.stream.write_all(b"SET a later\r\n").unwrap();
-        let mut buffer = [0; 1 << 10];
+        let mut buffer = vec![0; 1 << 20];
         let size = client.stream.read(&mut buffer).unwrap();
         replies.extend_from_slice(&buffer[..size]);
     });
-    let mut lines = BufReader::new(replies.chain(&client.stream)).lines().map(Result::unwrap);
+    let lines = BufReader::new(replies.chain(&client.stream)).lines().map(Result::unwrap);
+    let mut lines = lines.filter(|line| !line.starts_with(['$', '*']));
     assert!(lines.next().unwrap().starts_with("-UNCERTAIN"));
-    assert!(lines.next().unwrap().starts_with("-TIMEDOUT"), "the write behind the failed one was applied");
+    let reply = lines.nth(request.lines().count()).unwrap();
+    assert!(reply.starts_with("-TIMEDOUT an earlier"), "the write behind the failed one got {reply}");
     client.assert_replies(&[("SET a new", "OK")]);
+}
+
+#[test]
+fn last_burst_fails_if_the_client_reads_before_the_proxy_reads_the_burst() {
+    check_write_behind_unread_error("");
+}
+
+#[test]
+fn write_fails_behind_an_unread_error_whatever_lies_between_them() {
+    let large_replies = format!("ECHO {}\r\n", "x".repeat(1_000)).repeat(100);
+    std::thread::scope(|scope| {
+        for request in ["SCAN 0\r\n", "DBSIZE\r\n", "WATCH b\r\n", "BLPOP b 1\r\n", &large_replies] {
+            scope.spawn(|| check_write_behind_unread_error(request));
+        }
+    });
 }
 
 #[test]
