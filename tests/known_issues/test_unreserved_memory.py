@@ -1,4 +1,4 @@
-"""Buffers that are allocated without a reservation, and so exceed `--memory` or `--thread-memory`."""
+"""Buffers that are allocated without a reservation, and so exceed the `--memory` of a server or a proxy."""
 
 import contextlib
 import os

@@ -21,7 +21,7 @@ pub const INPUT_ENDED_ERROR: &str =
     "ERR the client ended its input while the command waited; it was not applied";
 pub const STOPPING_ERROR: &str = "TIMEDOUT the proxy is stopping; the command was not applied";
 const UNREADABLE_INPUT_ERROR: &str =
-    "TIMEDOUT --thread-memory has no room for the requests behind this blocked command; it was not applied";
+    "TIMEDOUT --memory has no room for the requests behind this blocked command; it was not applied";
 
 /// The number of [`BlockedClient`] values in all threads.
 static BLOCKED_CLIENT_COUNT: AtomicUsize = AtomicUsize::new(0);

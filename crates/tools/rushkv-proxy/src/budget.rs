@@ -1,11 +1,14 @@
-//! The memory limit that the connections of one thread share.
+//! The memory limit that the connections of all threads share.
 //!
 //! Pipelines shorten as the memory fills up, and large transfers wait for spare memory. Closing a connection is the
 //! last resort.
 
-use std::cell::{Cell, RefCell};
+use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::rc::Rc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicIsize, AtomicU64, AtomicUsize};
+use std::sync::{Arc, Mutex, MutexGuard};
 
 use rushkv_session::{ConnectionMemory, MEMORY_WAIT_TIMEOUT, Pressure};
 use tokio::sync::{Notify, Semaphore, SemaphorePermit};
@@ -15,6 +18,11 @@ use tokio::time::Instant;
 use super::backends::Backends;
 use super::metrics::ThreadState;
 
+/// A thread changes the shared total only in steps of at least this size, so that small requests write no shared cache line.
+const MIN_PUBLISHED_BYTES: usize = 256 << 10;
+/// The value of [`Charge::total_bytes`] once the connection has been closed.
+const CLOSED: usize = usize::MAX;
+
 /// The memory of one connection.
 #[derive(Clone, Copy, Default)]
 pub struct Usage {
@@ -23,33 +31,81 @@ pub struct Usage {
     pub buffered_bytes: usize,
 }
 
-/// The usage of a connection, or `None` once it has been closed to free memory.
-type Charge = Rc<Cell<Option<Usage>>>;
+/// The [`Usage`] of a connection, which any thread can end.
+#[derive(Default)]
+struct Charge {
+    total_bytes: AtomicUsize,
+    buffered_bytes: AtomicUsize,
+}
 
-pub struct MemoryBudget {
-    memory: Cell<ConnectionMemory>,
-    connections: RefCell<BTreeMap<u64, (Charge, AbortHandle)>>,
+impl Charge {
+    /// Returns `None` once the connection has been closed.
+    fn get_usage(&self) -> Option<Usage> {
+        let total_bytes = self.total_bytes.load(Relaxed);
+        (total_bytes != CLOSED)
+            .then(|| Usage { total_bytes, buffered_bytes: self.buffered_bytes.load(Relaxed) })
+    }
+}
+
+type Connections = BTreeMap<u64, (Arc<Charge>, AbortHandle)>;
+
+/// The budget of the process.
+pub struct SharedBudget {
+    limit_bytes: usize,
+    /// The sum of all charges, without each thread's [`MemoryBudget::unpublished_bytes`].
+    used_bytes: AtomicIsize,
+    connections: Mutex<Connections>,
     /// When to close the largest connections, if connections are waiting for memory.
-    admission_deadline: Cell<Option<Instant>>,
+    admission_deadline: Mutex<Option<Instant>>,
     spare_memory: Notify,
-    eviction_count: Cell<u64>,
+    /// See [`MemoryAccount::lock_large_charges`].
+    large_charge_lock: Mutex<()>,
     /// See [`MemoryAccount::try_acquire_drain_permit`].
     drain_permits: Semaphore,
-    finished_drain_count: Cell<u64>,
+    finished_drain_count: AtomicU64,
+}
+
+fn lock_mutex<Value>(mutex: &Mutex<Value>) -> MutexGuard<'_, Value> {
+    mutex.lock().expect("a panic ends the process")
+}
+
+impl SharedBudget {
+    pub fn new(limit_bytes: usize) -> Arc<Self> {
+        Arc::new(Self {
+            limit_bytes,
+            used_bytes: AtomicIsize::new(0),
+            connections: Mutex::default(),
+            admission_deadline: Mutex::default(),
+            spare_memory: Notify::new(),
+            large_charge_lock: Mutex::default(),
+            drain_permits: Semaphore::new(1),
+            finished_drain_count: AtomicU64::new(0),
+        })
+    }
+
+    fn get_memory(&self) -> ConnectionMemory {
+        self.create_memory(self.used_bytes.load(Relaxed))
+    }
+
+    fn create_memory(&self, used_bytes: isize) -> ConnectionMemory {
+        ConnectionMemory::new(self.limit_bytes).replace_charge(0, used_bytes.max(0) as usize)
+    }
+}
+
+/// One thread's access to the [`SharedBudget`].
+pub struct MemoryBudget {
+    shared: Arc<SharedBudget>,
+    /// The changes of the charges that this thread has made, in total and since it last changed the shared total.
+    used_bytes: Cell<isize>,
+    unpublished_bytes: Cell<isize>,
+    connection_count: Cell<usize>,
+    eviction_count: Cell<u64>,
 }
 
 impl MemoryBudget {
-    pub fn new(limit_bytes: usize) -> Rc<Self> {
-        let (connections, admission_deadline, spare_memory, eviction_count) = Default::default();
-        Rc::new(Self {
-            memory: Cell::new(ConnectionMemory::new(limit_bytes)),
-            connections,
-            admission_deadline,
-            spare_memory,
-            eviction_count,
-            drain_permits: Semaphore::new(1),
-            finished_drain_count: Cell::new(0),
-        })
+    pub fn new(shared: Arc<SharedBudget>) -> Rc<Self> {
+        let (used_bytes, unpublished_bytes, connection_count, eviction_count) = Default::default();
+        Rc::new(Self { shared, used_bytes, unpublished_bytes, connection_count, eviction_count })
     }
 
     /// Spawns the task of the connection `id`. It is aborted if its memory is needed.
@@ -58,30 +114,30 @@ impl MemoryBudget {
         id: u64,
         create_task: impl FnOnce(MemoryAccount) -> Task,
     ) {
-        let charge = Rc::new(Cell::new(Some(Usage::default())));
+        let charge = Arc::<Charge>::default();
+        self.connection_count.update(|count| count + 1);
         let task = create_task(MemoryAccount { budget: self.clone(), id, charge: charge.clone() });
-        self.connections.borrow_mut().insert(id, (charge, tokio::task::spawn_local(task).abort_handle()));
+        let task = tokio::task::spawn_local(task).abort_handle();
+        lock_mutex(&self.shared.connections).insert(id, (charge, task));
     }
 
     /// Ends the task of the connection `id`, if it still exists.
     pub fn close_connection(&self, id: u64) {
-        self.connections.borrow().get(&id).inspect(|(_, task)| task.abort());
+        lock_mutex(&self.shared.connections).get(&id).inspect(|(_, task)| task.abort());
     }
 
-    /// Ends the tasks of all connections, and waits until their state has been dropped.
+    /// Ends the tasks of all connections, and waits until the state of those of this thread has been dropped.
     pub async fn close_all_connections(&self) {
-        let tasks: Vec<_> = self.connections.borrow().values().map(|(_, task)| task.clone()).collect();
-        tasks.iter().for_each(AbortHandle::abort);
-        while !tasks.iter().all(AbortHandle::is_finished) {
+        lock_mutex(&self.shared.connections).values().for_each(|(_, task)| task.abort());
+        while self.connection_count.get() > 0 {
             tokio::task::yield_now().await;
         }
     }
 
     pub fn describe_thread(&self, backends: &Backends) -> ThreadState {
         ThreadState {
-            connection_count: self.connections.borrow().len(),
-            used_bytes: self.memory.get().get_used_bytes(),
-            limit_bytes: self.memory.get().get_limit_bytes(),
+            connection_count: self.connection_count.get(),
+            used_bytes: self.used_bytes.get(),
             eviction_count: self.eviction_count.get(),
             client_counters: backends.list_counters(),
             has_routes: backends
@@ -91,65 +147,97 @@ impl MemoryBudget {
     }
 
     fn get_pressure(&self) -> Pressure {
-        self.memory.get().get_pressure()
+        self.shared.get_memory().get_pressure()
     }
 
-    fn replace_charge(&self, charge: &Charge, usage: Option<Usage>) {
-        let Some(old_usage) = charge.get() else { return };
-        charge.set(usage);
-        self.memory.update(|memory| {
-            memory.replace_charge(old_usage.total_bytes, usage.unwrap_or_default().total_bytes)
-        });
-        if self.get_pressure() < Pressure::High && self.admission_deadline.take().is_some() {
-            self.spare_memory.notify_waiters();
+    /// Sets the total of `charge` to `total_bytes` or [`CLOSED`], unless it has been closed.
+    fn replace_charge(&self, charge: &Charge, total_bytes: usize) {
+        let replace_total =
+            |old_bytes| (old_bytes != CLOSED && old_bytes != total_bytes).then_some(total_bytes);
+        let Ok(old_bytes) = charge.total_bytes.fetch_update(Relaxed, Relaxed, replace_total) else { return };
+        let added_bytes = if total_bytes == CLOSED { 0 } else { total_bytes as isize } - old_bytes as isize;
+        self.used_bytes.update(|bytes| bytes + added_bytes);
+        self.unpublished_bytes.update(|bytes| bytes + added_bytes);
+        if self.unpublished_bytes.get().unsigned_abs() < MIN_PUBLISHED_BYTES {
+            return;
+        }
+        let (shared, added_bytes) = (&self.shared, self.unpublished_bytes.take());
+        let old_bytes = shared.used_bytes.fetch_add(added_bytes, Relaxed);
+        let is_high = |used_bytes| shared.create_memory(used_bytes).get_pressure() == Pressure::High;
+        if is_high(old_bytes) && !is_high(old_bytes + added_bytes) {
+            lock_mutex(&shared.admission_deadline).take();
+            shared.spare_memory.notify_waiters();
         }
     }
 
-    fn sum_buffered_bytes(&self) -> usize {
-        let connections = self.connections.borrow();
-        connections.values().filter_map(|(charge, _)| charge.get()).map(|usage| usage.buffered_bytes).sum()
-    }
-
+    /// Closes the connections of any thread with the largest `get_size`, for as long as `is_needed`.
     #[cold]
-    fn close_largest_connection(&self, get_size: fn(Usage) -> usize) {
-        let connections = self.connections.borrow();
-        let largest = connections.iter().max_by_key(|(_, (charge, _))| charge.get().map(get_size));
-        let (id, (charge, task)) = largest.expect("memory is charged to a connection");
-        tracing::warn!(
-            "client buffers hold {} of {} bytes; closing connection {id}, which holds {}",
-            self.memory.get().get_used_bytes(),
-            self.memory.get().get_limit_bytes(),
-            charge.get().unwrap_or_default().total_bytes
-        );
-        self.replace_charge(charge, None);
-        self.eviction_count.set(self.eviction_count.get() + 1);
-        task.abort();
+    fn close_largest_connections(
+        &self,
+        get_size: fn(Usage) -> usize,
+        is_needed: impl Fn(&Connections) -> bool,
+    ) {
+        let connections = lock_mutex(&self.shared.connections);
+        while is_needed(&connections) {
+            let open_connections =
+                connections.iter().filter_map(|(id, entry)| Some((entry.0.get_usage()?, id, entry)));
+            let Some((usage, id, (charge, task))) =
+                open_connections.max_by_key(|(usage, ..)| get_size(*usage))
+            else {
+                return;
+            };
+            tracing::warn!(
+                "client buffers hold {} of {} bytes; closing connection {id}, which holds {}",
+                self.shared.get_memory().get_used_bytes(),
+                self.shared.limit_bytes,
+                usage.total_bytes
+            );
+            self.replace_charge(charge, CLOSED);
+            self.eviction_count.update(|count| count + 1);
+            task.abort();
+        }
     }
+}
+
+fn sum_buffered_bytes(connections: &Connections) -> usize {
+    connections.values().filter_map(|(charge, _)| charge.get_usage()).map(|usage| usage.buffered_bytes).sum()
 }
 
 /// One connection's share of a [`MemoryBudget`]. Dropping it releases the share.
 pub struct MemoryAccount {
     budget: Rc<MemoryBudget>,
     id: u64,
-    charge: Charge,
+    charge: Arc<Charge>,
 }
 
 impl MemoryAccount {
+    fn get_memory(&self) -> ConnectionMemory {
+        self.budget.shared.get_memory()
+    }
+
     /// Returns the pressure on this connection. Its own memory does not make that moderate: a client that sends a whole
     /// pipeline before it reads could never relieve it.
     pub fn get_pressure(&self) -> Pressure {
-        let (memory, own_bytes) =
-            (self.budget.memory.get(), self.charge.get().unwrap_or_default().total_bytes);
+        let memory = self.get_memory();
         match memory.get_pressure() {
-            Pressure::Moderate => memory.replace_charge(own_bytes, 0).get_pressure(),
+            Pressure::Moderate => {
+                let own_bytes = self.charge.get_usage().unwrap_or_default().total_bytes;
+                memory.replace_charge(own_bytes.min(memory.get_used_bytes()), 0).get_pressure()
+            }
             pressure => pressure,
         }
+    }
+
+    /// Returns a lock to hold from a check of the pressure until the large charge that it permits. Two threads would otherwise
+    /// take the same spare memory.
+    pub fn lock_large_charges(&self) -> MutexGuard<'_, ()> {
+        lock_mutex(&self.budget.shared.large_charge_lock)
     }
 
     /// Returns the size of the largest reply for which a connection may reserve memory beyond its own limit.
     pub fn get_max_reply_bytes(&self) -> usize {
         match self.get_pressure() {
-            Pressure::High => self.budget.memory.get().get_spare_bytes(3, 4),
+            Pressure::High => self.get_memory().get_spare_bytes(3, 4),
             _ => usize::MAX,
         }
     }
@@ -157,64 +245,72 @@ impl MemoryAccount {
     /// Returns how much input a connection may read before it can execute it. Such bytes take at most an eighth of the
     /// budget, which is half of the share from which [`Self::wait_for_spare_memory`] closes connections.
     pub fn get_read_ahead_bytes(&self) -> usize {
-        self.budget.memory.get().get_spare_bytes(1, 8)
+        self.get_memory().get_spare_bytes(1, 8)
     }
 
     /// Returns whether a connection may read ahead to observe the growth of its backlog. The replies of the calls of many busy
     /// connections can reserve more than [`Self::get_read_ahead_bytes`] leaves.
     pub fn permits_observation(&self) -> bool {
-        self.budget.memory.get().get_pressure() == Pressure::Low
+        self.get_memory().get_pressure() == Pressure::Low
     }
 
     /// Returns how much input a woken pop may read to find its end. The pressure stays below high, which closes connections.
     pub fn get_drain_bytes(&self) -> usize {
-        self.budget.memory.get().get_spare_bytes(15, 32)
+        self.get_memory().get_spare_bytes(15, 32)
     }
 
     /// Returns the only permit to read a long input before a pop. Concurrent reads would use up the memory before any ends.
     pub fn try_acquire_drain_permit(&self) -> Option<SemaphorePermit<'_>> {
-        self.budget.drain_permits.try_acquire().ok()
+        self.budget.shared.drain_permits.try_acquire().ok()
     }
 
     /// Records that the holder of that permit has found the end of its input.
     pub fn record_finished_drain(&self) {
-        self.budget.finished_drain_count.update(|count| count + 1);
+        self.budget.shared.finished_drain_count.fetch_add(1, Relaxed);
     }
 
     pub fn get_finished_drain_count(&self) -> u64 {
-        self.budget.finished_drain_count.get()
+        self.budget.shared.finished_drain_count.load(Relaxed)
     }
 
     /// Records that the connection has `usage`, and closes the largest connections while the limit is exceeded.
     pub fn set_charge(&self, usage: Usage) {
-        self.budget.replace_charge(&self.charge, Some(usage));
-        while self.budget.memory.get().is_exceeded() {
-            self.budget.close_largest_connection(|usage| usage.total_bytes);
+        self.charge.buffered_bytes.store(usage.buffered_bytes, Relaxed);
+        self.budget.replace_charge(&self.charge, usage.total_bytes);
+        if self.get_memory().is_exceeded() {
+            self.budget
+                .close_largest_connections(|usage| usage.total_bytes, |_| self.get_memory().is_exceeded());
         }
     }
 
     /// Returns once the pressure is not high, which it enforces after [`MEMORY_WAIT_TIMEOUT`] if clients are the cause.
     pub async fn wait_for_spare_memory(&self) {
-        let budget = &self.budget;
-        while budget.get_pressure() == Pressure::High {
-            let deadline =
-                budget.admission_deadline.get().unwrap_or_else(|| Instant::now() + MEMORY_WAIT_TIMEOUT);
-            budget.admission_deadline.set(Some(deadline));
-            if Instant::now() < deadline {
-                _ = tokio::time::timeout_at(deadline, budget.spare_memory.notified()).await;
-                continue;
+        let (budget, shared) = (&self.budget, &self.budget.shared);
+        loop {
+            // Another thread may free memory right after the check.
+            let notification = shared.spare_memory.notified();
+            let (deadline, has_timed_out) = {
+                let (mut admission_deadline, now) = (lock_mutex(&shared.admission_deadline), Instant::now());
+                if budget.get_pressure() < Pressure::High {
+                    return;
+                }
+                let has_timed_out = admission_deadline.take_if(|deadline| now >= *deadline).is_some();
+                (*admission_deadline.get_or_insert(now + MEMORY_WAIT_TIMEOUT), has_timed_out)
+            };
+            if has_timed_out {
+                let is_needed =
+                    |connections: &Connections| sum_buffered_bytes(connections) >= shared.limit_bytes / 4;
+                budget.close_largest_connections(|usage| usage.buffered_bytes, is_needed);
             }
-            budget.admission_deadline.set(Some(Instant::now() + MEMORY_WAIT_TIMEOUT));
-            while budget.sum_buffered_bytes() >= budget.memory.get().get_limit_bytes() / 4 {
-                budget.close_largest_connection(|usage| usage.buffered_bytes);
-            }
+            _ = tokio::time::timeout_at(deadline, notification).await;
         }
     }
 }
 
 impl Drop for MemoryAccount {
     fn drop(&mut self) {
-        self.budget.replace_charge(&self.charge, None);
-        self.budget.connections.borrow_mut().remove(&self.id);
+        self.budget.replace_charge(&self.charge, CLOSED);
+        lock_mutex(&self.budget.shared.connections).remove(&self.id);
+        self.budget.connection_count.update(|count| count - 1);
     }
 }

@@ -227,7 +227,6 @@ impl<Stream: AsyncRead + AsyncWrite + Unpin> Connection<Stream> {
             // The servers then work on the next batches while the replies to the previous ones are forwarded.
             if self.session.requests.has_backlog() {
                 self.send_requests();
-                self.update_charge();
                 tokio::task::yield_now().await;
             }
             let (pressure, limits) = (self.account.get_pressure(), self.get_limits());
@@ -261,14 +260,19 @@ impl<Stream: AsyncRead + AsyncWrite + Unpin> Connection<Stream> {
                 continue;
             }
             self.session.requests.set_reading_ahead(self.has_unread_input && stop == Stop::NeedsInput);
+            let is_request_large =
+                stop == Stop::NeedsInput && self.parser.get_expected_bytes() > SMALL_TRANSFER_BYTES;
+            self.has_input_grant &= is_request_large;
             let has_reply_memory = self.send_requests();
             if self.is_finished(&stop)? {
                 return Ok(());
             }
             let input_bytes = self.socket.input.get_bytes().len();
-            let is_request_large =
-                stop == Stop::NeedsInput && self.parser.get_expected_bytes() > SMALL_TRANSFER_BYTES;
-            self.has_input_grant = is_request_large && (self.has_input_grant || pressure < Pressure::High);
+            if is_request_large && !self.has_input_grant && pressure < Pressure::High {
+                let _guard = self.account.lock_large_charges();
+                self.has_input_grant = self.account.get_pressure() < Pressure::High;
+                self.update_charge();
+            }
             let has_input_memory = !is_request_large || self.has_input_grant;
             let has_input_room = match stop {
                 Stop::NeedsInput => has_input_memory,
@@ -278,7 +282,6 @@ impl<Stream: AsyncRead + AsyncWrite + Unpin> Connection<Stream> {
             if !has_input_room {
                 self.admission.record_pause(now);
             }
-            self.update_charge();
             self.socket.max_read_bytes = if self.has_input_grant { CHUNK_BYTES } else { limits.read_bytes };
             let should_read = has_input_room && !self.session.is_closing && !self.socket.input.is_closed;
             let is_throttled = stop == Stop::Backpressure && pressure == Pressure::High;
@@ -505,12 +508,16 @@ impl<Stream: AsyncRead + AsyncWrite + Unpin> Connection<Stream> {
         }
     }
 
-    /// Sends the calls whose replies have room. Returns false if the oldest request waits for spare memory.
+    /// Sends the calls whose replies have room, and charges those. Returns false if the oldest request waits for spare memory.
     fn send_requests(&mut self) -> bool {
+        let _guard =
+            self.session.requests.may_reserve_large_reply().then(|| self.account.lock_large_charges());
         let Limits { pipeline_bytes: total_bytes, output_bytes, .. } = self.get_limits();
         let oldest_bytes = self.account.get_max_reply_bytes().max(SMALL_TRANSFER_BYTES);
-        self.socket.output.get_byte_count() >= output_bytes
-            || self.session.send_requests(ReplyAllowance { total_bytes, oldest_bytes })
+        let has_memory = self.socket.output.get_byte_count() >= output_bytes
+            || self.session.send_requests(ReplyAllowance { total_bytes, oldest_bytes });
+        self.update_charge();
+        has_memory
     }
 
     /// Starts and removes complete requests.
@@ -787,13 +794,17 @@ mod tests {
     use tokio::task::LocalSet;
     use tokio::time::Instant;
 
-    use super::super::{Backends, MemoryBudget, ThreadMetrics};
+    use super::super::{Backends, MemoryBudget, SharedBudget, ThreadMetrics};
     use super::*;
     use rushkv_cli_support::frontend::Frontend;
 
+    fn create_budget() -> Rc<MemoryBudget> {
+        MemoryBudget::new(SharedBudget::new(256 << 20))
+    }
+
     /// Returns the client's end of an in-memory connection to a proxy that knows no server.
     fn open_connection(requires_authentication: bool) -> DuplexStream {
-        open_connection_with(1, requires_authentication, Vec::new(), &MemoryBudget::new(256 << 20))
+        open_connection_with(1, requires_authentication, Vec::new(), &create_budget())
     }
 
     fn open_connection_with(
@@ -833,7 +844,7 @@ mod tests {
         let test = async {
             let silent_server = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
             let servers = vec![silent_server.local_addr().unwrap().to_string()];
-            let mut client = open_connection_with(1, true, servers, &MemoryBudget::new(256 << 20));
+            let mut client = open_connection_with(1, true, servers, &create_budget());
             let start_time = Instant::now();
             client.write_all(&b"AUTH a b\r\n".repeat(50)).await.unwrap();
             client.read_to_end(&mut Vec::new()).await.unwrap();
@@ -845,7 +856,7 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn pipeline_of_a_client_that_does_not_read_continues_after_moderate_pressure() {
         let test = async {
-            let budget = MemoryBudget::new(256 << 20);
+            let budget = create_budget();
             budget.spawn_connection(2, |account| async move {
                 account.set_charge(Usage { total_bytes: 70 << 20, buffered_bytes: 0 });
                 sleep(Duration::from_secs(60)).await;
@@ -864,7 +875,7 @@ mod tests {
         let test = async {
             let silent_server = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
             let servers = vec![silent_server.local_addr().unwrap().to_string()];
-            let budget = MemoryBudget::new(256 << 20);
+            let budget = create_budget();
             // Ten of these exceed the budget.
             let pipeline = [&b"BLPOP jobs 0\r\n"[..], &b"PING\r\n".repeat(5 << 20)].concat();
             let mut clients: Vec<_> =
@@ -886,12 +897,8 @@ mod tests {
         let test = async {
             let silent_server = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
             let servers = vec![silent_server.local_addr().unwrap().to_string()];
-            let mut client = tokio::io::BufReader::new(open_connection_with(
-                1,
-                false,
-                servers,
-                &MemoryBudget::new(256 << 20),
-            ));
+            let mut client =
+                tokio::io::BufReader::new(open_connection_with(1, false, servers, &create_budget()));
             let earlier_failure = "an earlier command";
             for (pipeline, expected) in [
                 ("BLMOVE {a}1 {a}2 LEFT LEFT 0\r\nDEL {a}1\r\n", earlier_failure),
@@ -917,12 +924,8 @@ mod tests {
         let test = async {
             let silent_server = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
             let servers = vec![silent_server.local_addr().unwrap().to_string()];
-            let mut client = tokio::io::BufReader::new(open_connection_with(
-                1,
-                false,
-                servers,
-                &MemoryBudget::new(256 << 20),
-            ));
+            let mut client =
+                tokio::io::BufReader::new(open_connection_with(1, false, servers, &create_budget()));
             client.write_all(b"CLIENT REPLY SKIP\r\nINCR a\r\n").await.unwrap();
             sleep(Duration::from_secs(60)).await;
             client.write_all(b"INCR a\r\n").await.unwrap();

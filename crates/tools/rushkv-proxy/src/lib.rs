@@ -64,7 +64,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 
 use self::backends::Backends;
-use self::budget::MemoryBudget;
+use self::budget::{MemoryBudget, SharedBudget};
 use self::connection::serve_connection;
 pub use self::keyspace::Keyspace;
 use self::metrics::{SharedMetrics, ThreadMetrics, ThreadState};
@@ -79,7 +79,7 @@ const REPORT_TIMEOUT: Duration = Duration::from_secs(1);
 /// An idle connection is probed after this time, which frees the connections of vanished clients.
 const KEEPALIVE_TIME: Duration = Duration::from_secs(60);
 /// A request and a reply of the maximum sizes must fit, with their copies.
-const MIN_THREAD_MEMORY_BYTES: u64 = 192 << 20;
+const MIN_MEMORY_BYTES: u64 = 192 << 20;
 /// Each thread has its own connections to all servers, so a sidecar on a large host must not have one per core.
 const MAX_DEFAULT_THREAD_COUNT: usize = 4;
 const UNEXPECTED_REPLY: &str = "ERR a server sent a reply of an unexpected type";
@@ -101,15 +101,18 @@ pub struct ProxyOptions {
     /// below the timeout after which the clients' libraries send a request again.
     #[arg(long, value_name = "MILLISECONDS", default_value_t = DEFAULT_REPLY_TIMEOUT.as_millis() as u32, value_parser = clap::value_parser!(u32).range(1..))]
     reply_timeout: u32,
-    /// The number of threads [default: one per core, at most 4, and no more than a container's memory limit allows].
+    /// The number of threads [default: one per core, at most 4].
     #[arg(long, value_name = "N")]
     threads: Option<NonZeroUsize>,
     /// The largest number of client connections.
     #[arg(long, value_name = "N", default_value_t = 10_000)]
     max_connections: u32,
-    /// The limit of each thread's buffers for requests and replies.
+    /// The limit of the buffers for requests and replies, which all threads share.
     #[arg(long, value_name = "SIZE", default_value = "256MiB", value_parser = parse_size)]
-    thread_memory: u64,
+    memory: u64,
+    /// Sets --memory to this size times the number of threads.
+    #[arg(long, value_name = "SIZE", value_parser = parse_size, conflicts_with = "memory")]
+    thread_memory: Option<u64>,
     /// The keyspace notifications that subscribers receive, such as `Kx`, unless their user changes that with CONFIG SET.
     #[arg(long, value_name = "FLAGS", default_value = "")]
     notify_keyspace_events: rushkv_commands::notifications::EventFlags,
@@ -126,6 +129,20 @@ impl ProxyOptions {
         let default_count = compute_thread_count(core_count, self.thread_memory, memory_limit_bytes);
         self.threads.map_or(default_count, NonZeroUsize::get)
     }
+
+    /// Returns the size of the budget of `thread_count` threads.
+    fn compute_memory_bytes(&self, thread_count: usize) -> anyhow::Result<usize> {
+        let (name, size, factor) = match self.thread_memory {
+            Some(size) => ("--thread-memory", size, thread_count),
+            None => ("--memory", self.memory, 1),
+        };
+        ensure!(
+            size >= MIN_MEMORY_BYTES,
+            "{name} is {size} bytes, expected at least {}MiB",
+            MIN_MEMORY_BYTES >> 20
+        );
+        Ok((size as usize).saturating_mul(factor))
+    }
 }
 
 /// The parameters that all threads share.
@@ -134,7 +151,7 @@ struct ProxySettings {
     frontend: Frontend,
     advertised_address: Option<String>,
     allows_non_atomic: bool,
-    thread_memory_bytes: usize,
+    budget: Arc<SharedBudget>,
     endpoint: Endpoint<'static>,
 }
 
@@ -154,7 +171,7 @@ enum Message {
 }
 
 /// Returns the frontend of `options`, with the timeouts and limits of its native clients.
-fn load_frontend(options: &ProxyOptions) -> anyhow::Result<Frontend> {
+fn load_frontend(options: &ProxyOptions, memory_bytes: usize) -> anyhow::Result<Frontend> {
     let mut frontend = options.frontend.load_frontend()?;
     options.reads.apply_options(&mut frontend.cluster.settings);
     // The backpressure of the budget must start before the native client refuses calls.
@@ -164,42 +181,38 @@ fn load_frontend(options: &ProxyOptions) -> anyhow::Result<Frontend> {
         (Some(reply_timeout), limits.call_timeout.max(reply_timeout));
     // A connection sheds its own input, so that its admitted commands keep their order.
     limits.max_queue_delay = Duration::MAX;
-    let factor = (options.thread_memory as usize).div_ceil(limits.max_request_bytes);
+    let factor = memory_bytes.div_ceil(limits.max_request_bytes);
     limits.max_call_count = limits.max_call_count.saturating_mul(factor);
     limits.max_request_bytes = limits.max_request_bytes.saturating_mul(factor);
     Ok(frontend)
 }
 
-/// Returns the default of `--threads`. The budgets of the threads take at most three quarters of `memory_limit_bytes`.
+/// Returns the default of `--threads`. Their `thread_memory_bytes` take at most three quarters of `memory_limit_bytes`.
 fn compute_thread_count(
     core_count: usize,
-    thread_memory_bytes: u64,
+    thread_memory_bytes: Option<u64>,
     memory_limit_bytes: Option<u64>,
 ) -> usize {
     let budget_count =
-        memory_limit_bytes.map_or(usize::MAX, |bytes| (bytes / 4 * 3 / thread_memory_bytes) as usize);
+        memory_limit_bytes.zip(thread_memory_bytes).map_or(usize::MAX, |(limit_bytes, thread_bytes)| {
+            (limit_bytes / 4 * 3 / thread_bytes.max(1)) as usize
+        });
     core_count.min(budget_count).clamp(1, MAX_DEFAULT_THREAD_COUNT)
 }
 
 /// Runs the proxy until SIGTERM or SIGINT, and then until its clients have their replies. `memory_limit_bytes` is that of its container.
 pub fn run_proxy(options: &ProxyOptions, memory_limit_bytes: Option<u64>) -> anyhow::Result<()> {
-    ensure!(
-        options.thread_memory >= MIN_THREAD_MEMORY_BYTES,
-        "--thread-memory is {} bytes, expected at least {}MiB",
-        options.thread_memory,
-        MIN_THREAD_MEMORY_BYTES >> 20
-    );
+    let thread_count = options.get_thread_count(memory_limit_bytes);
+    let client_buffer_bytes = options.compute_memory_bytes(thread_count)?;
     // A thread must not block on a full standard error.
     LogWriter::install("warn", false)?;
-    let frontend = load_frontend(options)?;
+    let frontend = load_frontend(options, client_buffer_bytes)?;
     pubsub::set_event_flags(None, options.notify_keyspace_events);
     let file_limit = raise_file_limit();
     let max_connection_count = compute_max_clients(file_limit).min(options.max_connections as usize);
     if max_connection_count < options.max_connections as usize {
         eprintln!("the limit of {file_limit} open files allows only {max_connection_count} connections");
     }
-    let thread_count = options.get_thread_count(memory_limit_bytes);
-    let client_buffer_bytes = options.thread_memory as usize * thread_count;
     let settings = ProxySettings {
         endpoint: Endpoint {
             max_connections: max_connection_count,
@@ -209,7 +222,7 @@ pub fn run_proxy(options: &ProxyOptions, memory_limit_bytes: Option<u64>) -> any
         frontend,
         advertised_address: options.advertise.clone(),
         allows_non_atomic: options.allow_non_atomic,
-        thread_memory_bytes: options.thread_memory as usize,
+        budget: SharedBudget::new(client_buffer_bytes),
     };
     let (listener, metrics) = (bind_listener(settings.frontend.address)?, SharedMetrics::new());
     let mut senders = Vec::new();
@@ -226,7 +239,7 @@ pub fn run_proxy(options: &ProxyOptions, memory_limit_bytes: Option<u64>) -> any
         let (senders, metrics) = (senders.clone(), metrics.clone());
         serve_monitoring(bind_listener(resolve_address(address)?)?, move || {
             let threads = senders.iter().map(fetch_thread_state).collect::<Option<Vec<_>>>()?;
-            Some(metrics.build_report(&threads, max_connection_count))
+            Some(metrics.build_report(&threads, max_connection_count, client_buffer_bytes))
         })?;
     }
     let runtime = Builder::new_current_thread().enable_all().build()?;
@@ -328,7 +341,7 @@ async fn serve_connections(
     mut receiver: mpsc::Receiver<Message>,
 ) {
     let (backends, metrics) = (Rc::new(Backends::new(&settings.frontend)), Rc::new(metrics));
-    let budget = MemoryBudget::new(settings.thread_memory_bytes);
+    let budget = MemoryBudget::new(settings.budget.clone());
     tokio::task::spawn_local(close_revoked_connections(backends.clone(), budget.clone()));
     tokio::task::spawn_local(pauses::run_heartbeat());
     let stop_signal = Rc::new(StopSignal::default());
@@ -447,7 +460,7 @@ mod tests {
     #[test]
     fn default_thread_count_follows_the_cores_and_the_memory_limit() {
         let thread_counts = [(1, None), (3, None), (64, None), (64, Some(1 << 30)), (64, Some(256 << 20))]
-            .map(|(core_count, limit_bytes)| compute_thread_count(core_count, 256 << 20, limit_bytes));
+            .map(|(core_count, limit_bytes)| compute_thread_count(core_count, Some(256 << 20), limit_bytes));
         assert_eq!(thread_counts, [1, 3, 4, 3, 1]);
     }
 }

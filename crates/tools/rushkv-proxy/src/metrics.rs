@@ -20,8 +20,8 @@ pub struct RequestTiming {
 /// One thread's answer to a scrape.
 pub struct ThreadState {
     pub connection_count: usize,
-    pub used_bytes: usize,
-    pub limit_bytes: usize,
+    /// Negative if the thread has closed the connections of others.
+    pub used_bytes: isize,
     pub eviction_count: u64,
     pub client_counters: Vec<ClientCounters>,
     /// False while the client of unauthenticated connections has not reached the cluster.
@@ -55,7 +55,12 @@ impl SharedMetrics {
         self.latencies.lock().expect("no thread panics while it records a latency")
     }
 
-    pub fn build_report(&self, threads: &[ThreadState], max_connection_count: usize) -> Report {
+    pub fn build_report(
+        &self,
+        threads: &[ThreadState],
+        max_connection_count: usize,
+        limit_bytes: usize,
+    ) -> Report {
         let mut report = Report::default();
         report.is_ready = threads.iter().all(|thread| thread.has_routes);
         let sum_threads = |get_value: fn(&ThreadState) -> usize| threads.iter().map(get_value).sum::<usize>();
@@ -66,12 +71,9 @@ impl SharedMetrics {
         );
         report.add_gauge("proxy_max_connections", "The limit of client connections.", max_connection_count);
         let help = "The memory that requests and replies hold or have reserved.";
-        report.add_gauge("proxy_buffer_bytes", help, sum_threads(|each| each.used_bytes));
-        report.add_gauge(
-            "proxy_buffer_limit_bytes",
-            "The limit of that memory.",
-            sum_threads(|each| each.limit_bytes),
-        );
+        let used_bytes: isize = threads.iter().map(|thread| thread.used_bytes).sum();
+        report.add_gauge("proxy_buffer_bytes", help, used_bytes.max(0) as usize);
+        report.add_gauge("proxy_buffer_limit_bytes", "The limit of that memory.", limit_bytes);
         let help = "Connections that were refused at the limit of connections or of open files.";
         report.add_counter("proxy_refused_connections", help, self.refused_connection_count.load(Relaxed));
         report.add_counter(

@@ -23,6 +23,7 @@ use super::socket::Output;
 
 pub const PIPELINE_TIMEOUT_REASON: &str = "its pipeline has lasted too long (see --reply-timeout)";
 const MIN_BACKLOG_STEP_COUNT: usize = 256;
+const LARGE_REPLY_BYTES: usize = 256 << 10;
 /// The most shed commands that one step stands for.
 pub const MAX_SHED_RUN_LENGTH: usize = 1024;
 /// The replies to such a run.
@@ -124,6 +125,11 @@ impl Requests {
     /// Returns whether the pipeline is long, and has steps that may be sendable.
     pub fn has_backlog(&self) -> bool {
         self.pipeline.get_step_count() >= MIN_BACKLOG_STEP_COUNT && self.pipeline.has_sendable_steps()
+    }
+
+    /// Returns whether [`Self::send_batches`] may reserve [`LARGE_REPLY_BYTES`] or more for one reply.
+    pub fn may_reserve_large_reply(&self) -> bool {
+        self.pipeline.get_expected_reply_bytes() >= LARGE_REPLY_BYTES && self.pipeline.has_sendable_steps()
     }
 
     /// See [`Pipeline::set_reading_ahead`].

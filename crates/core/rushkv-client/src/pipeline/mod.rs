@@ -109,6 +109,11 @@ impl<Token> Pipeline<Token> {
         self.steps.reply_bytes + self.reservations.reserved_bytes
     }
 
+    /// Returns the size of the largest recent reply, including one that has not fit its reservation.
+    pub fn get_expected_reply_bytes(&self) -> usize {
+        self.reservations.expected_reply_bytes
+    }
+
     /// Returns the memory that the pipeline holds or has reserved, with the client's copy of each request.
     pub fn get_memory_bytes(&self) -> usize {
         let table_bytes = self.steps.get_table_bytes() + self.queues.capacity() * size_of::<SlotQueue>();

@@ -440,7 +440,7 @@ fn full_pipelines_that_wake_together_and_block_again_stay_open() {
     // The second command keeps the input in the proxy, so its memory suffices only for some of the first ones.
     wake_full_pipelines("BLPOP jobs 0\r\nRKV.AWAIT other 0", |proxy, client| {
         let reply = client.read_reply().expect("a woken connection was closed");
-        assert!(reply == "[jobs a]" || reply.starts_with("-TIMEDOUT --thread-memory"), "{reply}");
+        assert!(reply == "[jobs a]" || reply.starts_with("-TIMEDOUT --memory"), "{reply}");
         refusal_count.fetch_add(usize::from(reply != "[jobs a]"), Ordering::SeqCst);
         if reply_count.fetch_add(1, Ordering::SeqCst) + 1 == WOKEN_CLIENT_COUNT {
             let expected_length = refusal_count.load(Ordering::SeqCst).to_string();

@@ -86,9 +86,9 @@ fn start_memory_cluster() -> TestCluster {
     TestCluster::start_in_memory(ClusterSettings { server_count: 3, ..ClusterSettings::default() })
 }
 
-/// Starts a proxy with one thread, and stores 32 values of [`VALUE_BYTES`] in different slots.
-fn start_loaded_proxy(cluster: &TestCluster) -> Proxy {
-    let proxy = Proxy::start(cluster, &["--threads", "1"]);
+/// Starts a proxy with `thread_count` threads, and stores 32 values of [`VALUE_BYTES`] in different slots.
+fn start_loaded_proxy(cluster: &TestCluster, thread_count: usize) -> Proxy {
+    let proxy = Proxy::start(cluster, &["--threads", &thread_count.to_string()]);
     let mut client = proxy.connect();
     for index in 0..32 {
         client.assert_replies(&[(
@@ -113,7 +113,7 @@ fn read_values(client: &mut PlainClient, read_count: usize) {
 #[test]
 fn clients_that_do_not_read_get_backpressure_and_later_their_replies() {
     let cluster = start_memory_cluster();
-    let proxy = start_loaded_proxy(&cluster);
+    let proxy = start_loaded_proxy(&cluster, 1);
     let mut clients: Vec<_> = (0..5).map(|_| send_reads(&proxy, 2_000)).collect();
     std::thread::sleep(Duration::from_secs(2));
     read_values(&mut send_reads(&proxy, 4), 4);
@@ -124,7 +124,7 @@ fn clients_that_do_not_read_get_backpressure_and_later_their_replies() {
 #[test]
 fn many_clients_that_do_not_read_are_closed_and_the_others_served() {
     let cluster = start_memory_cluster();
-    let proxy = start_loaded_proxy(&cluster);
+    let proxy = start_loaded_proxy(&cluster, 1);
     let _clients: Vec<_> = (0..60).map(|_| send_reads(&proxy, 2_000)).collect();
     proxy.connect().assert_replies(&[("INCR n", "1")]);
     read_values(&mut send_reads(&proxy, 2), 2);
@@ -132,9 +132,43 @@ fn many_clients_that_do_not_read_are_closed_and_the_others_served() {
 }
 
 #[test]
+fn clients_that_do_not_read_share_one_budget_on_all_threads() {
+    let cluster = start_memory_cluster();
+    let proxy = start_loaded_proxy(&cluster, 4);
+    let _clients: Vec<_> = (0..40).map(|_| send_reads(&proxy, 2_000)).collect();
+    std::thread::sleep(Duration::from_secs(3));
+    // These connections reach every thread.
+    (0..4).for_each(|_| read_values(&mut send_reads(&proxy, 1), 1));
+    proxy.assert_peak_memory_below(400 << 20);
+}
+
+#[test]
+fn concurrent_large_requests_on_all_threads_close_no_connection() {
+    let proxy = Proxy::spawn_process(std::process::Command::new(crate::common::BINARY).args([
+        "proxy",
+        "--address",
+        &format!("127.0.0.1:{}", crate::support::find_free_port()),
+        "--threads",
+        "8",
+    ]));
+    let mut request = Vec::new();
+    rushkv_resp::encode_request(&mut request, &["UNKNOWN", &"x".repeat(30 << 20)]);
+    std::thread::scope(|scope| {
+        for mut client in (0..16).map(|_| proxy.connect()) {
+            let request = &request;
+            scope.spawn(move || {
+                client.stream.write_all(request).unwrap();
+                assert!(client.read_reply().unwrap().starts_with("-ERR unknown command"));
+            });
+        }
+    });
+    proxy.assert_peak_memory_below(400 << 20);
+}
+
+#[test]
 fn merged_reply_is_limited() {
     let cluster = start_memory_cluster();
-    let proxy = start_loaded_proxy(&cluster);
+    let proxy = start_loaded_proxy(&cluster, 1);
     let keys: String = (0..32).map(|index| format!(" k{index}")).collect();
     proxy.connect().assert_replies(&[(&format!("MGET{keys}"), "-ERR reply"), (&format!("DEL{keys}"), "32")]);
 }
