@@ -25,7 +25,7 @@ use super::admission::Admission;
 use super::blocking::{BlockingPhase, InputState, STOPPING_ERROR};
 use super::budget::{MemoryAccount, Usage};
 use super::input_monitor::InputMonitor;
-use super::pauses::{detect_recent_pause, detect_recent_stop, find_recent_stall};
+use super::pauses::{detect_recent_pause, detect_recent_stop};
 use super::pipeline_duration::PipelineDuration;
 use super::session::{Dispatch, Session};
 use super::socket::{CHUNK_BYTES, LINGER_TIMEOUT, Socket};
@@ -139,8 +139,6 @@ struct Connection<Stream> {
     has_unread_input: bool,
     /// Whether the clock of a server has been read since the end of the input.
     has_compared_clocks: bool,
-    /// The start of the latest stall of the thread whose backlog has been read.
-    drained_stall: Option<std::time::Instant>,
     authentication_timer: AuthenticationTimer,
     resend_risk: ResendRisk,
     pipeline_duration: PipelineDuration,
@@ -180,7 +178,6 @@ pub async fn serve_connection(
         has_input_grant: false,
         has_unread_input: false,
         has_compared_clocks: false,
-        drained_stall: None,
         authentication_timer: AuthenticationTimer::default(),
         resend_risk: ResendRisk::default(),
         pipeline_duration: PipelineDuration::default(),
@@ -396,9 +393,7 @@ impl<Stream: AsyncRead + AsyncWrite + Unpin> Connection<Stream> {
         if self.socket.input.get_bytes().is_empty() {
             return Ok(());
         }
-        if let Some(started_at) = find_recent_stall()
-            && self.drained_stall.replace(started_at) != Some(started_at)
-        {
+        if let Some(started_at) = self.socket.take_input_stall()? {
             Box::pin(self.read_stalled_input(started_at)).await?;
         }
         // A reset also ends the input.

@@ -48,11 +48,11 @@ pub fn detect_recent_pause() -> bool {
     LAST_PAUSE_ENDED_AT.get().is_some_and(|ended_at| now - ended_at < LATE_WRITE_TIMEOUT)
 }
 
-/// Returns the start of the latest stall, if its input may still be in the sockets.
-pub fn find_recent_stall() -> Option<Instant> {
+/// Returns the start and the end of the latest stall, if its input may still be in the sockets.
+pub fn find_recent_stall() -> Option<(Instant, Instant)> {
     detect_recent_pause();
     let (started_at, ended_at) = LAST_STALL.get()?;
-    (LAST_RUN_AT.get()? - ended_at < LATE_WRITE_TIMEOUT).then_some(started_at)
+    (LAST_RUN_AT.get()? - ended_at < LATE_WRITE_TIMEOUT).then_some((started_at, ended_at))
 }
 
 /// Returns whether the clock of a server shows a recent pause in which the local clocks stood still, or none answers.

@@ -7,12 +7,13 @@ use std::io::{self, ErrorKind, IoSlice};
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use rushkv_pubsub::OutputSink;
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, ReadBuf};
 
-use super::tcp_state::TcpState;
+use super::pauses::find_recent_stall;
+use super::tcp_state::{MAX_TICK_DURATION, TcpState};
 use super::unwritten_pops::UnwrittenPops;
 
 /// The most bytes of one read, and of a chunk of copied replies.
@@ -202,6 +203,10 @@ pub struct Socket<Stream> {
     /// At most [`CHUNK_BYTES`].
     pub max_read_bytes: usize,
     needs_flush: bool,
+    /// The start of the latest stall of the thread for which the socket has been checked.
+    checked_stall: Option<Instant>,
+    /// Whether input has waited in the kernel since that stall.
+    has_stalled_input: bool,
 }
 
 impl<Stream: AsyncRead + AsyncWrite + Unpin> Socket<Stream> {
@@ -214,6 +219,8 @@ impl<Stream: AsyncRead + AsyncWrite + Unpin> Socket<Stream> {
             is_write_blocked: false,
             max_read_bytes: CHUNK_BYTES,
             needs_flush: false,
+            checked_stall: None,
+            has_stalled_input: false,
         }
     }
 
@@ -246,8 +253,28 @@ impl<Stream: AsyncRead + AsyncWrite + Unpin> Socket<Stream> {
         }
     }
 
+    /// Checks once per stall whether the unread input has arrived before its end. A read lets further input arrive, which hides that.
+    fn check_stall(&mut self) -> io::Result<()> {
+        if let Some((started_at, ended_at)) = find_recent_stall()
+            && self.checked_stall.replace(started_at) != Some(started_at)
+        {
+            let min_age = ended_at.elapsed() + MAX_TICK_DURATION;
+            self.has_stalled_input =
+                self.tcp_state.count_unread_bytes()? > 0 && self.tcp_state.measure_input_age() >= min_age;
+        }
+        Ok(())
+    }
+
+    /// Returns the start of a recent stall during which input has arrived, once.
+    pub fn take_input_stall(&mut self) -> io::Result<Option<Instant>> {
+        self.check_stall()?;
+        let has_stalled_input = std::mem::take(&mut self.has_stalled_input);
+        Ok(self.checked_stall.filter(|_| has_stalled_input && find_recent_stall().is_some()))
+    }
+
     /// Appends one read to the input, and returns its size.
     pub fn poll_input(&mut self, context: &mut Context<'_>) -> Poll<io::Result<usize>> {
+        self.check_stall()?;
         READ_BUFFER.with_borrow_mut(|buffer| {
             let mut buffer = ReadBuf::new(&mut buffer[..self.max_read_bytes]);
             match ready!(Pin::new(&mut self.stream).poll_read(context, &mut buffer)) {

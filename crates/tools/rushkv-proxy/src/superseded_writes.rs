@@ -9,13 +9,13 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use foldhash::fast::FixedState;
 use rushkv_types::{Duration, Instant, get_hash_key};
 
+use super::tcp_state::MAX_TICK_DURATION;
+
 const ENTRY_COUNT: usize = 1 << 16;
 /// An entry has 20 bits of the hash, 16 bits of the connection id, and this many bits of the time, which wrap after five hours.
 const TIME_BITS: u32 = 28;
 const TIME_MASK: u64 = (1 << TIME_BITS) - 1;
 const TAG_SHIFT: u32 = TIME_BITS + 16;
-/// The kernel's age of the last bytes can exceed the true one by a tick of its timer.
-const MAX_TICK_DURATION: Duration = Duration::from_millis(10);
 
 static ENTRIES: [AtomicU64; ENTRY_COUNT] = [const { AtomicU64::new(0) }; ENTRY_COUNT];
 /// The latest write of any key and the latest flush, each as a time above 16 bits of the connection id.

@@ -7,6 +7,9 @@ use socket2::SockRef;
 
 use super::local_peer::count_unread_bytes;
 
+/// The kernel's age of the last bytes can exceed the true one by a tick of its timer.
+pub const MAX_TICK_DURATION: std::time::Duration = std::time::Duration::from_millis(10);
+
 /// Queries a socket that it does not own. The default value has no socket, and reports an open and empty one.
 #[derive(Clone, Copy, Default)]
 pub struct TcpState(Option<RawFd>);

@@ -270,12 +270,11 @@ fn dev_runs_a_proxy_that_exports_metrics() {
     let (mut stream, mut metrics) = (std::net::TcpStream::connect(metrics_address).unwrap(), String::new());
     stream.write_all(b"GET /metrics HTTP/1.0\r\n\r\n").unwrap();
     stream.read_to_string(&mut metrics).unwrap();
-    let thread_count = std::thread::available_parallelism().unwrap().get().min(4);
     for expected in [
         "rushkv_proxy_request_latency_seconds_count{command=\"incr\",kind=\"write\"} 2\n",
         "rushkv_proxy_request_latency_seconds_count{command=\"mget\",kind=\"read\"} 1\n",
         "rushkv_proxy_request_latency_seconds_count{command=\"dbsize\",kind=\"read\"} 1\n",
-        &format!("rushkv_proxy_buffer_limit_bytes {}\n", thread_count * (256 << 20)),
+        &format!("rushkv_proxy_buffer_limit_bytes {}\n", 256 << 20),
         "rushkv_proxy_connections 1\n",
     ] {
         assert!(metrics.contains(expected), "{expected} is missing from {metrics}");

@@ -160,6 +160,18 @@ fn abandoned_pipeline_that_exceeds_the_receive_window_does_not_start_after_a_pau
 }
 
 #[test]
+fn write_that_is_sent_after_a_short_stall_is_not_superseded_by_an_earlier_one() {
+    let (proxy, _calls) = start_mock_cluster(|call| Some(build_timed_reply(call, 0)));
+    let (mut earlier, mut later) = (proxy.connect(), proxy.connect());
+    later.assert_replies(&[("INCR other", "1")]);
+    proxy.run_while_frozen(|| std::thread::sleep(std::time::Duration::from_millis(220)));
+    earlier.assert_replies(&[("APPEND key first", "1")]);
+    later.stream.write_all(format!("APPEND key {}\r\n", "x".repeat(20_000)).as_bytes()).unwrap();
+    later.stream.shutdown(std::net::Shutdown::Write).unwrap();
+    assert_eq!(later.read_reply().unwrap(), "1");
+}
+
+#[test]
 fn abandoned_write_does_not_start_after_a_pause_that_only_the_clock_of_a_server_shows() {
     // The pongs of the server show the time 1 ms.
     let build_replies: [(BuildReply, _); 2] = [
