@@ -17,6 +17,7 @@ use tokio::time::Instant;
 
 use super::backends::Backends;
 use super::metrics::ThreadState;
+use super::socket::CHUNK_BYTES;
 
 /// A thread changes the shared total only in steps of at least this size, so that small requests write no shared cache line.
 const MIN_PUBLISHED_BYTES: usize = 256 << 10;
@@ -54,6 +55,8 @@ pub struct SharedBudget {
     limit_bytes: usize,
     /// The sum of all charges, without each thread's [`MemoryBudget::unpublished_bytes`].
     used_bytes: AtomicIsize,
+    /// The sum of [`MemoryAccount::set_backlog_bytes`].
+    backlog_bytes: AtomicUsize,
     connections: Mutex<Connections>,
     /// When to close the largest connections, if connections are waiting for memory.
     admission_deadline: Mutex<Option<Instant>>,
@@ -74,6 +77,7 @@ impl SharedBudget {
         Arc::new(Self {
             limit_bytes,
             used_bytes: AtomicIsize::new(0),
+            backlog_bytes: AtomicUsize::new(0),
             connections: Mutex::default(),
             admission_deadline: Mutex::default(),
             spare_memory: Notify::new(),
@@ -116,7 +120,12 @@ impl MemoryBudget {
     ) {
         let charge = Arc::<Charge>::default();
         self.connection_count.update(|count| count + 1);
-        let task = create_task(MemoryAccount { budget: self.clone(), id, charge: charge.clone() });
+        let task = create_task(MemoryAccount {
+            budget: self.clone(),
+            id,
+            charge: charge.clone(),
+            backlog_bytes: Cell::new(0),
+        });
         let task = tokio::task::spawn_local(task).abort_handle();
         lock_mutex(&self.shared.connections).insert(id, (charge, task));
     }
@@ -208,6 +217,7 @@ pub struct MemoryAccount {
     budget: Rc<MemoryBudget>,
     id: u64,
     charge: Arc<Charge>,
+    backlog_bytes: Cell<usize>,
 }
 
 impl MemoryAccount {
@@ -248,10 +258,22 @@ impl MemoryAccount {
         self.get_memory().get_spare_bytes(1, 8)
     }
 
-    /// Returns whether a connection may read ahead to observe the growth of its backlog. The replies of the calls of many busy
-    /// connections can reserve more than [`Self::get_read_ahead_bytes`] leaves.
+    /// Returns whether a connection may read ahead to observe the growth of its backlog. An overload itself causes moderate
+    /// pressure, so the backlogs then keep a share, which is below that from which [`Self::wait_for_spare_memory`] closes connections.
     pub fn permits_observation(&self) -> bool {
-        self.get_memory().get_pressure() == Pressure::Low
+        let (memory, shared) = (self.get_memory(), &self.budget.shared);
+        memory.get_pressure() == Pressure::Low
+            || memory.get_spare_bytes(15, 32) > 0
+                && shared.backlog_bytes.load(Relaxed) < shared.limit_bytes / 16 * 3
+    }
+
+    /// Records that `byte_count` bytes of the charge are input that has been read ahead. Only whole reads count.
+    pub fn set_backlog_bytes(&self, byte_count: usize) {
+        let byte_count = byte_count - byte_count % CHUNK_BYTES;
+        let old_bytes = self.backlog_bytes.replace(byte_count);
+        if byte_count != old_bytes {
+            self.budget.shared.backlog_bytes.fetch_add(byte_count.wrapping_sub(old_bytes), Relaxed);
+        }
     }
 
     /// Returns how much input a woken pop may read to find its end. The pressure stays below high, which closes connections.
@@ -310,6 +332,7 @@ impl MemoryAccount {
 impl Drop for MemoryAccount {
     fn drop(&mut self) {
         self.budget.replace_charge(&self.charge, CLOSED);
+        self.set_backlog_bytes(0);
         lock_mutex(&self.budget.shared.connections).remove(&self.id);
         self.budget.connection_count.update(|count| count - 1);
     }

@@ -663,6 +663,11 @@ impl<Stream: AsyncRead + AsyncWrite + Unpin> Connection<Stream> {
     }
 
     fn update_charge(&self) {
+        self.account.set_backlog_bytes(if self.has_input_grant {
+            0
+        } else {
+            self.socket.input.get_bytes().len()
+        });
         let granted_bytes = if self.has_input_grant { 2 * self.parser.get_expected_bytes() } else { 0 };
         let buffered_bytes = self.socket.input.get_memory_bytes().max(granted_bytes)
             + self.socket.output.get_memory_bytes()

@@ -75,9 +75,24 @@ fn bulk_loads_of_a_limited_user_get_backpressure_and_no_errors() {
 
 #[test]
 fn shed_writes_are_not_applied() {
+    check_shedding(0);
+}
+
+#[test]
+fn surge_is_shed_while_other_clients_hold_over_a_quarter_of_the_memory() {
+    check_shedding(2);
+}
+
+/// Overloads a proxy at which `upload_count` unfinished requests hold 36 MB each.
+fn check_shedding(upload_count: usize) {
     const MIN_SHED_COUNT: usize = 100;
 
     let (fixture, shed_count) = (&start_limited_proxy("--reply-timeout=15000"), &AtomicUsize::new(0));
+    let mut uploads: Vec<_> = (0..upload_count).map(|_| fixture.0.connect()).collect();
+    for upload in &mut uploads {
+        upload.stream.write_all(b"PING\r\n*2\r\n$4\r\nECHO\r\n$18000000\r\nx").unwrap();
+        assert_eq!(upload.read_reply().unwrap(), "PONG");
+    }
     let deadline = Instant::now() + TIMEOUT;
     std::thread::scope(|scope| {
         for key in ["first", "second"] {
