@@ -106,11 +106,17 @@ fn check_shedding(upload_count: usize) {
                         .unwrap();
                     std::thread::sleep(Duration::from_millis(5));
                 }
-                stream.write_all(b"PING\r\n").unwrap();
+                // A backlog that has not been shed would take minutes.
+                match shed_count.load(Relaxed) < MIN_SHED_COUNT {
+                    true => stream.shutdown(std::net::Shutdown::Both).unwrap(),
+                    false => stream.write_all(b"PING\r\n").unwrap(),
+                }
             });
             scope.spawn(move || {
                 let mut counter = 0;
-                while let Some(reply) = Some(client.read_reply().unwrap()).filter(|reply| reply != "PONG") {
+                while let Some(reply) = Some(client.read_reply().expect("too few commands were shed"))
+                    .filter(|reply| reply != "PONG")
+                {
                     if reply.starts_with("-OVERLOADED") {
                         shed_count.fetch_add(1, Relaxed);
                     } else {
