@@ -56,7 +56,8 @@ All jobs need about 35,000 core-seconds, or 18 minutes of 32 cores (extrapolated
 Below 16 cores, the script ran all jobs in series. The deterministic jobs now run in the background on any machine. The suites in tmpfs overlap each other and the build of the tests, and the Rust tests start after them.
 No test has changed. The number of seeds already followed the cores, so eight run 19,125 instead of 76,500.
 
-The planted bugs do not shrink: they took 9,300 core-seconds (measured on a slower machine), which two workers would have needed most of the limit for. They now get eight. Half of that time is `expired_retry_is_applied`, which only seed 10,567 of at most 20,000 catches.
+The planted bugs do not shrink: they took 9,300 core-seconds (measured on a slower machine), which two workers would have needed most of the limit for. They now get eight. Half of that time was `expired_retry_is_applied`, which only seed 10,567 of at most 20,000 caught.
+Write deadlines refuse the same late writes, so the bug shows only before a finalization, with a delayed connection, a short expiry margin and no grace period. The scenario `delay-swarm` has all four, and its tenth seed catches it.
 
 ## Intermittent failures
 

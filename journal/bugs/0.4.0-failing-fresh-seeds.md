@@ -10,6 +10,6 @@
 Seed 270172429 reported a confirmed item that no client had received, and so did seed 11498 of CI. The oracle was wrong: both timelines show the reply. A forced recovery commits the end of its log again, and the ledger counted one
 receipt's confirmation twice. It now counts each receipt once, and both seeds pass with unchanged traces. The first guess, that the recovery had removed the reply from the history, changed nothing.
 
-A reviewer (a model) agreed that the former oracle was wrong, but found the new one **less strict in one case, which is open**: a recovery discards a confirmed pop, and another pop takes the same items at the same version, and is confirmed without
-a delivery. The ledger counts both as one. Whether a version can repeat like that was not examined. With the reviewer's fix, a flag that each committed pop resets, both seeds fail again, probably because the recovery commits the pop again too.
-The next attempt is to keep the flag only if the pop's entry has identical bytes. No unit test covers either case.
+A reviewer (a model) found the first correction less strict in one case: it identified a receipt by its name and items, so it would have missed another pop of the same items at the same version after a recovery. The reviewer's own
+fix, a flag that each committed pop resets, failed both seeds again, because the recovery commits the pop again too. The ledger now identifies a receipt by its name and the hash of its pop's entry, which includes the partition time.
+`pop_that_a_recovery_commits_again_is_confirmed_once` and `later_pop_of_the_same_items_under_the_same_name_is_confirmed_too` cover both cases.

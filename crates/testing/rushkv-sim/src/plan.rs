@@ -528,7 +528,11 @@ impl Plan {
         if let Some(Benchmark { scenario, padding, rate_ops_per_s, client_count, .. }) = plan.benchmark
             && (matches!(
                 scenario,
-                Scenario::Swarm | Scenario::OutageSwarm | Scenario::TimeoutSwarm | Scenario::StandbySwarm
+                Scenario::Swarm
+                    | Scenario::OutageSwarm
+                    | Scenario::TimeoutSwarm
+                    | Scenario::DelaySwarm
+                    | Scenario::StandbySwarm
             ) || rate_ops_per_s == 0
                 || client_count == 0
                 || !padding.scale.is_power_of_two()

@@ -37,6 +37,8 @@ pub enum Scenario {
     OutageSwarm,
     /// Like `swarm`, but every timeout of failure detection is drawn from zero upward, and only safety is checked.
     TimeoutSwarm,
+    /// Like `swarm`, but the only faults are client connections that deliver writes after their expiry, before a finalization.
+    DelaySwarm,
     /// Two clusters like those of `swarm`, which repeatedly exchange the roles of the active one and the standby.
     StandbySwarm,
     /// 300 servers and 2,048 partitions at 850,000 operations per second, without faults.
@@ -191,6 +193,7 @@ impl Scenario {
         let (manager_count, server_count, partition_count, rate, replica_bytes) = match self {
             Self::Swarm => return crate::swarm::draw_plan(seed),
             Self::OutageSwarm => return crate::swarm::draw_outage_plan(seed),
+            Self::DelaySwarm => return crate::swarm::draw_delay_plan(seed),
             Self::TimeoutSwarm => return crate::swarm::draw_timeout_plan(seed),
             Self::StandbySwarm => return crate::swarm::draw_standby_plan(seed),
             _ => self.get_dimensions(options.size),

@@ -11,7 +11,7 @@ mod sequences;
 mod standby;
 mod upgrades;
 
-use rushkv_types::{PartitionId, Random};
+use rushkv_types::{FeatureVersion, PartitionId, Random};
 use sequences::{SEQUENCE_KINDS, SequenceKind};
 pub use standby::draw_standby_plan;
 
@@ -204,6 +204,37 @@ pub fn draw_timeout_plan(seed: u64) -> Plan {
     }
     tuning.min_failure_timeout_ms = tuning.min_failure_timeout_ms.min(tuning.max_failure_timeout_ms);
     plan
+}
+
+/// Returns the plan of the `delay-swarm` scenario for `seed`. Client connections deliver writes after their exactly-once records
+/// have been deleted. The cluster has no write deadlines until the fault phase ends, so only the expiry of an envelope refuses them.
+pub fn draw_delay_plan(seed: u64) -> Plan {
+    let mut plan = Plan {
+        has_faults_during_init: false,
+        has_upgrade: true,
+        upgrade_source: FeatureVersion::V1,
+        has_pubsub: false,
+        retained_log_bytes: None,
+        archive: None,
+        lost_partition: None,
+        rollback: None,
+        outages: Vec::new(),
+        ..draw_plan(seed)
+    };
+    SequenceKind::DelayedConnections.adapt_plan(&mut plan);
+    (plan.load.expiry_margin_ms, plan.tuning.record_grace_period_ms) = (Some(100), Some(0));
+    let random = Random::new(seed ^ 0x00de_1a75_00de_1a75);
+    let mut generator = FaultGenerator { random, plan: &plan, partition: PartitionId::FIRST };
+    let mut faults = generator.draw_sequences(SequenceKind::DelayedConnections);
+    let Plan { fault_phase_ms, .. } = plan;
+    faults.push(create_fault(
+        fault_phase_ms - 10,
+        Target::Manager(0),
+        FaultKind::FinalizeUpgrade,
+        fault_phase_ms,
+    ));
+    faults.sort_by_key(|fault| fault.at_ms);
+    Plan { faults, ..plan }
 }
 
 fn choose_value<T: Clone>(random: &mut Random, values: &[T]) -> T {

@@ -120,7 +120,11 @@ impl Simulation {
 impl Fleet<'_> {
     fn run_script(&mut self) -> ScriptResult {
         match self.benchmark.scenario {
-            Scenario::Swarm | Scenario::OutageSwarm | Scenario::TimeoutSwarm | Scenario::StandbySwarm => {
+            Scenario::Swarm
+            | Scenario::OutageSwarm
+            | Scenario::TimeoutSwarm
+            | Scenario::DelaySwarm
+            | Scenario::StandbySwarm => {
                 unreachable!("a swarm plan has no benchmark")
             }
             Scenario::Fleet => self.run_peak(),

@@ -9,6 +9,7 @@ use rushkv_commands::{Change, Keyspace, Mutation};
 use rushkv_resp::split_arguments;
 use rushkv_store::{CONTROL_KEY, FragmentJoiner, iter_entry_mutations};
 use rushkv_types::WallTime;
+use xxhash_rust::xxh3::xxh3_64;
 
 /// A write of the cluster itself, with the key of its pop.
 pub enum ReceiptEffect {
@@ -30,6 +31,8 @@ struct Receipt {
     may_be_cancelled: bool,
     /// The index of its key's deadline at the pop in [`KeyDeadlines`].
     deadline_index: usize,
+    /// The hash of the entry of its pop.
+    pop_hash: u64,
 }
 
 /// The successive deadlines of each key that has had one.
@@ -71,8 +74,8 @@ pub(super) struct ReceiptLedger {
     receipts: BTreeMap<Vec<u8>, Receipt>,
     open_names: BTreeSet<Vec<u8>>,
     abandoned_names: BTreeSet<Vec<u8>>,
-    /// The name and the items of each confirmed receipt. One that a recovery opens again still has only one reply.
-    confirmations: BTreeSet<(Vec<u8>, Vec<String>)>,
+    /// The name and the `pop_hash` of each confirmed receipt. A pop that a recovery commits again still has only one reply.
+    confirmations: BTreeSet<(Vec<u8>, u64)>,
     /// The keys whose pop record has a deadline.
     expiring_keys: BTreeSet<String>,
     deadlines: KeyDeadlines,
@@ -157,8 +160,9 @@ impl ReceiptLedger {
                         split_arguments(release)[3..].iter().copied().map(decode_text).collect();
                     let may_be_cancelled = self.expiring_keys.contains(&push[1]);
                     let deadline_index = self.deadlines.get_current_index(push[1].as_bytes());
-                    self.receipts
-                        .insert(key.name.to_vec(), Receipt { push, may_be_cancelled, deadline_index });
+                    let receipt =
+                        Receipt { push, may_be_cancelled, deadline_index, pop_hash: xxh3_64(&payload) };
+                    self.receipts.insert(key.name.to_vec(), receipt);
                     self.open_names.insert(key.name.to_vec());
                 }
                 ([b'p', b'r', ..], change) => {
@@ -168,7 +172,7 @@ impl ReceiptLedger {
                         _ => _ = self.abandoned_names.insert(key.name.to_vec()),
                     }
                     if let Some(receipt) = self.receipts.get(key.name).filter(|_| !is_copy) {
-                        let is_new = || self.confirmations.insert((key.name.to_vec(), receipt.push.clone()));
+                        let is_new = || self.confirmations.insert((key.name.to_vec(), receipt.pop_hash));
                         describe_decision(receipt, was_open, &mutations, is_new, effects);
                         returns.entry(receipt.push[1].clone().into_bytes()).or_insert(receipt.deadline_index);
                     }
@@ -242,7 +246,45 @@ fn describe_decision(
 
 #[cfg(test)]
 mod tests {
+    use rushkv_commands::{Header, Key, MutationBuffer, ObjectType};
+    use rushkv_types::Version;
+
     use super::*;
+
+    /// Returns the entry that applies `change` to one receipt at the partition time `time`, which is below 128.
+    fn build_entry(time: u8, change: Change<'_>) -> Vec<u8> {
+        let mut mutations = MutationBuffer::default();
+        mutations.push_change(Key::from_hidden(b"pr1"), change);
+        [&[2, 0, time, 0, 0, 0], mutations.as_bytes()].concat()
+    }
+
+    /// Commits a pop of the same item at each of `pop_times`, with its confirmation and a recovery. Returns how many confirmations count.
+    fn count_confirmations(pop_times: &[u8]) -> usize {
+        let mut value = vec![0; 9];
+        value.extend(
+            b"*6\r\n$11\r\nRKV.RELEASE\r\n$1\r\nq\r\n$1\r\n1\r\n$5\r\nLPUSH\r\n$1\r\nq\r\n$4\r\nitem\r\n",
+        );
+        let (object_type, version) = (ObjectType::String, Version(1));
+        let header = Header { object_type, expires_at: None, version, member_count: 0, value: &value };
+        let (mut ledger, mut effects) = (ReceiptLedger::default(), Vec::new());
+        for &time in pop_times {
+            for change in [Change::PutHeader(header), Change::DeleteHeader] {
+                ledger.record_commit(&build_entry(time, change), &mut effects).unwrap();
+            }
+            ledger.restart_log(&[]);
+        }
+        effects.iter().filter(|effect| matches!(effect, ReceiptEffect::Confirmation(..))).count()
+    }
+
+    #[test]
+    fn pop_that_a_recovery_commits_again_is_confirmed_once() {
+        assert_eq!(count_confirmations(&[10, 10]), 1);
+    }
+
+    #[test]
+    fn later_pop_of_the_same_items_under_the_same_name_is_confirmed_too() {
+        assert_eq!(count_confirmations(&[10, 11]), 2);
+    }
 
     #[test]
     fn return_needs_a_deadline_that_its_key_has_had_since_the_pop() {
