@@ -69,4 +69,16 @@ after about 40 minutes (extrapolated), unless each server has a device of its ow
 | A freeze of 50 ms and 30,000 requests | The timeout and the change take about 55 ms on shared cores, and five servers work off the backlog slowly | The table above |
 | 5 ms at 850,000 ops/s, and a goodput of 2,200,000 | [A flat profile](cache-misses.md#what-stands-in-the-way), and ordered replies during role swaps | No function of a loop has over 3.3% |
 
-Two regressions are not diagnosed. Redis connections at 600,000 ops/s had a longer tail than 0.4.0 in all three runs. And with a cold cache on a saturated device, 26e2be92 served an eighth less than 301d2af5.
+One regression is not diagnosed: with a cold cache on a saturated device, 26e2be92 served an eighth less than 301d2af5.
+
+## The tail of Redis connections
+
+At 600,000 ops/s, the three runs above had a write p99 of 25, 15 and 8.3 ms, against 6.4, 7.9 and 5.8 for 0.4.0. That looked like a regression. It did not repeat in five alternating runs of b4d11203 and e7a13d44
+with `--bench-options=--stock --rates 600000:6 600000:6 600000:6 600000:6`:
+
+| Write p99 of the 20 periods, ms | Least | Median | Second highest | Highest | Periods with a p99.9 over 15 ms |
+|---|---|---|---|---|---|
+| 0.4.0 | 3.8 | 5.6 | 8.5 | 8.8 | 4 |
+| e7a13d44 | 4.2 | 5.2 | 7.7 | 35 | 4 |
+
+One stall of 50 to 80 ms decides the p99 of a period of 6 s, and both builds had one. Most of the longer tails are in periods with role swaps, which the first period of a run usually has. The stall behind the 35 ms had none, and its cause is unknown.
