@@ -4,4 +4,4 @@
 - **Cause:** the default timeout of `object_store` covers a whole request.
 - **Fix:** the timeout covers the start of the response, and then each read.
 - **Test:** `download_that_advances_outlasts_the_timeout`.
-- **Open:** the library reports no progress of an upload (`known_issue_upload_that_advances_times_out`).
+- Uploads had [the same bug](0.4.0-U8-archive-upload-times-out.md).

@@ -8,10 +8,11 @@ use std::{fs, io, thread};
 
 use rushkv_archive::ObjectStore;
 
-use crate::{ArchiveStore, READ_TIMEOUT};
+use crate::ArchiveStore;
+use crate::transport::PROGRESS_TIMEOUT;
 
-/// The size of an object that takes longer than [`READ_TIMEOUT`] at one byte per second.
-const SLOW_OBJECT_BYTES: usize = READ_TIMEOUT.as_secs() as usize + 2;
+/// The size of an object that takes longer than [`PROGRESS_TIMEOUT`] at one byte per second.
+const SLOW_OBJECT_BYTES: usize = PROGRESS_TIMEOUT.as_secs() as usize + 2;
 
 /// Opens `location`. `answer_request` gets the connection of the first request after its header, and its first line.
 fn open_mock_bucket(
@@ -49,8 +50,7 @@ fn download_that_advances_outlasts_the_timeout() {
 }
 
 #[test]
-#[should_panic(expected = "an upload that advances has failed")]
-fn known_issue_upload_that_advances_times_out() {
+fn upload_that_advances_outlasts_the_timeout() {
     // The object exceeds the buffers of the sockets, and the margin exceeds any stall of the client's timer.
     const CHUNK_BYTES: usize = 1 << 19;
     const CHUNK_COUNT: usize = 2 * SLOW_OBJECT_BYTES;
@@ -64,6 +64,18 @@ fn known_issue_upload_that_advances_times_out() {
     store
         .put_object("object", vec![0; CHUNK_COUNT * CHUNK_BYTES])
         .expect("an upload that advances has failed");
+}
+
+#[test]
+fn upload_without_progress_times_out() {
+    let (sender, receiver) = mpsc::channel();
+    let store = open_mock_bucket("s3://bucket", move |connection, _| {
+        sender.send(connection).unwrap();
+        Ok(())
+    });
+    let error = store.put_object("object", vec![0; 32 << 20]).unwrap_err();
+    assert!(format!("{error:?}").contains("no progress"), "{error:?}");
+    drop(receiver);
 }
 
 #[test]

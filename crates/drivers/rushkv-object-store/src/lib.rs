@@ -1,6 +1,7 @@
 //! The [`ObjectStore`] of a directory or of an S3-compatible bucket.
 
 mod directory;
+mod transport;
 
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -11,17 +12,16 @@ use anyhow::{Context, bail, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use object_store::aws::AmazonS3Builder;
 use object_store::path::Path as ObjectPath;
-use object_store::{Certificate, ClientOptions, ObjectStoreExt, RetryConfig};
+use object_store::{ObjectStoreExt, RetryConfig};
 use rushkv_archive::{ArchiveError, ArchiveResult, ObjectStore};
 use rushkv_types::WallTime;
 use tokio::runtime::{Builder, Runtime};
 
 use self::directory::Directory;
+use self::transport::Transport;
 
 /// A failed request is retried for this long. A server then tries again with the writes that have arrived meanwhile.
 const RETRY_TIMEOUT: Duration = Duration::from_secs(10);
-/// The longest wait for the start of a response, which includes the upload, and then for each part of its body.
-const READ_TIMEOUT: Duration = Duration::from_secs(30);
 const MAX_CONCURRENT_READS: usize = 32;
 
 /// The file that says where a bucket is and how to access it. Nothing is taken from the environment.
@@ -74,13 +74,10 @@ fn open_bucket(bucket: &str, path: &Path) -> anyhow::Result<Arc<dyn object_store
     // It fails only if a provider is installed already.
     #[allow(deprecated, reason = "the ring provider lacks post-quantum key exchange; servers use it too")]
     rustls::crypto::ring::default_provider().install_default().ok();
-    let mut options =
-        ClientOptions::new().with_allow_http(true).with_timeout_disabled().with_read_timeout(READ_TIMEOUT);
+    let mut certificates = Vec::new();
     if let Some(ca_file) = credentials.ca_file.map(|ca_file| path.with_file_name("").join(ca_file)) {
         let pem = fs::read(&ca_file).with_context(|| format!("cannot read {}", ca_file.display()))?;
-        options = Certificate::from_pem_bundle(&pem)?
-            .into_iter()
-            .fold(options, ClientOptions::with_root_certificate);
+        certificates = reqwest::Certificate::from_pem_bundle(&pem)?;
     }
     // With both keys, the builder consults no other source of credentials, such as a metadata address.
     let mut builder = AmazonS3Builder::new()
@@ -88,7 +85,8 @@ fn open_bucket(bucket: &str, path: &Path) -> anyhow::Result<Arc<dyn object_store
         .with_secret_access_key(credentials.secret_access_key)
         .with_region(credentials.region)
         .with_bucket_name(bucket)
-        .with_client_options(options)
+        .with_allow_http(true)
+        .with_http_connector(Transport::new(certificates)?)
         .with_retry(RetryConfig { retry_timeout: RETRY_TIMEOUT, max_retries: 5, ..RetryConfig::default() });
     if let Some(endpoint) = credentials.endpoint {
         ensure!(
