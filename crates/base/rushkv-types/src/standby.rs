@@ -5,6 +5,7 @@
 
 use std::collections::BTreeSet;
 use std::fmt;
+use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
@@ -16,6 +17,8 @@ use crate::{Address, ClusterId, ClusterMap, Epoch, PartitionId, WallTime};
 
 /// The first byte of a request, of a reply and of a stored record.
 const FORMAT_VERSION: u8 = 1;
+/// A promotion raises the generation by this much, or to its wall time if that is higher. Every other step raises it by less.
+pub const MIN_PROMOTION_GENERATIONS: u64 = 3;
 
 /// Returns the encoding of a request, a reply or a record.
 pub fn encode_message(message: &impl Serialize) -> Vec<u8> {
@@ -204,6 +207,8 @@ pub struct ControlHistory {
     pub former_records: Vec<ControlRecord>,
     /// The latest forced recovery before the write of the current record.
     pub recovery_epoch: Epoch,
+    /// The times up to the write of the current record at which the other side may have served writes that this one never copies.
+    pub uncopied_period: Option<RangeInclusive<WallTime>>,
 }
 
 impl Extension for ControlHistory {
@@ -214,10 +219,43 @@ impl ControlHistory {
     /// The limit of [`Self::former_records`].
     const MAX_FORMER_RECORD_COUNT: usize = 8;
 
-    /// Records that `new` replaces `old` in the entry after `cursor`.
-    pub fn record_change(&mut self, old: Option<&ControlRecord>, new: &ControlRecord, cursor: LogCursor) {
+    /// Returns the start of [`Self::uncopied_period`] if `new` replaces `old`. This side was up to date at `current_time`.
+    fn find_uncopied_start(
+        &self,
+        old: &ControlRecord,
+        new: &ControlRecord,
+        current_time: WallTime,
+    ) -> Option<WallTime> {
+        let next_time = current_time.max(old.role.get_position().map_or(0, |position| position.time)) + 1;
+        match (&old.role, &new.role) {
+            (Role::Superseded, _) => {
+                Some(self.uncopied_period.as_ref().map_or(next_time, |period| *period.start()))
+            }
+            (Role::Active(_) | Role::Sealed, Role::Superseded | Role::Empty) => {
+                let has_promotion_time = new.generation > old.generation + MIN_PROMOTION_GENERATIONS;
+                Some(if has_promotion_time { new.generation } else { next_time })
+            }
+            (Role::Active(_), _) => None,
+            (role, Role::Empty | Role::Active(Activation::Promotion(_))) if !role.is_seeding() => {
+                Some(next_time)
+            }
+            _ => None,
+        }
+    }
+
+    /// Records that `new` replaces `old` in the entry after `cursor`. This side had all writes of the pair up to `current_time`, and
+    /// no clock has passed `latest_time`.
+    pub fn record_change(
+        &mut self,
+        (old, new): (Option<&ControlRecord>, &ControlRecord),
+        cursor: LogCursor,
+        (current_time, latest_time): (WallTime, WallTime),
+    ) {
         self.recovery_epoch = cursor.recovery_epoch;
         let Some(old) = old else { return };
+        self.uncopied_period = self
+            .find_uncopied_start(old, new, current_time)
+            .map(|start| start.min(latest_time)..=latest_time);
         let create_point = |cursor, generation| {
             Some(ActivationPoint { cursor, generation, was_standby: old.role != Role::Sealed })
         };

@@ -13,6 +13,8 @@ pub enum ExclusionCause {
     WrongClock,
     /// The partition is being copied from another cluster, and lacks keys.
     Seeding,
+    /// Another cluster was serving the partition, and its writes were never copied.
+    Uncopied,
 }
 
 /// One period.
@@ -31,6 +33,7 @@ impl ExclusionCause {
         match self {
             Self::WrongClock => "clock",
             Self::Seeding => "seeding",
+            Self::Uncopied => "uncopied",
         }
     }
 }
@@ -38,7 +41,7 @@ impl ExclusionCause {
 impl Exclusion {
     pub(crate) fn parse_name(name: &str) -> Option<Self> {
         let (prefix, times) = name.split_once('-')?;
-        let cause = [ExclusionCause::WrongClock, ExclusionCause::Seeding]
+        let cause = [ExclusionCause::WrongClock, ExclusionCause::Seeding, ExclusionCause::Uncopied]
             .into_iter()
             .find(|each| each.get_name() == prefix)?;
         let (start, end) = times.split_once('-')?;
@@ -83,6 +86,7 @@ impl std::fmt::Display for ExclusionCause {
         formatter.write_str(match self {
             Self::WrongClock => "wrong clocks have misdated its writes",
             Self::Seeding => "it was being copied from another cluster",
+            Self::Uncopied => "another cluster was serving it, whose writes were not copied",
         })
     }
 }

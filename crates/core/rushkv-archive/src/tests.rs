@@ -225,7 +225,7 @@ fn snapshot_that_fills_the_store_deletes_its_pages() {
         (DIRECTORY, build_generation(1)),
         (replica, engine.open_snapshot()),
         build_cursor(1),
-        DAY_MS,
+        (Default::default(), DAY_MS..=DAY_MS),
     );
     let page_count =
         std::iter::repeat_with(|| upload.upload_page(&store, &engine, 1)).take_while(Result::is_ok).count();

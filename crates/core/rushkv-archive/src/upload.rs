@@ -3,7 +3,7 @@
 use std::ops::RangeInclusive;
 
 use rushkv_replication::RetainedLog;
-use rushkv_store::{PageCursor, read_stored_time};
+use rushkv_store::{PageCursor, StoredProgress, read_stored_progress};
 use rushkv_types::retention::{LogCursor, LogGap};
 use rushkv_types::storage::{Engine, SnapshotId, StorageResult};
 use rushkv_types::{ReplicaId, Slot, Version, WallTime};
@@ -39,6 +39,9 @@ pub fn upload_log(
         Exclusion { cause: ExclusionCause::Seeding, start, end: max_time.max(start) }
             .upload_object(store, directory)?;
     }
+    for (start, end) in reader.uncopied_periods.drain(..).map(RangeInclusive::into_inner) {
+        Exclusion { cause: ExclusionCause::Uncopied, start, end }.upload_object(store, directory)?;
+    }
     let name = LogName {
         generation,
         previous_version: start.entry.version,
@@ -56,24 +59,35 @@ pub struct SnapshotUpload {
     name: SnapshotName,
     pages: PageCursor,
     manifest: Manifest,
+    /// Is written before the first page.
+    exclusion: Option<Exclusion>,
     /// The snapshot, which the caller closes.
     pub snapshot: SnapshotId,
 }
 
 impl SnapshotUpload {
-    /// Prepares the upload of `replica`, whose keys in `snapshot` hold exactly the writes before `cursor`.
+    /// Prepares the upload of `replica`, whose keys in `snapshot` hold exactly the writes before `cursor`. The true time is
+    /// within `clock_times`.
     pub fn new(
         (directory, generation): (PartitionDirectory, Generation),
         (replica, snapshot): (ReplicaId, SnapshotId),
         cursor: LogCursor,
-        time: WallTime,
+        (progress, clock_times): (StoredProgress, RangeInclusive<WallTime>),
     ) -> Self {
+        let time = progress.time.max(*clock_times.start());
+        // The archive may lack the entries of this seeding, from which `upload_log` would exclude it.
+        let exclusion = progress.is_seeding.then(|| Exclusion {
+            cause: ExclusionCause::Seeding,
+            start: progress.time,
+            end: time.max(*clock_times.end()),
+        });
         let name = SnapshotName { generation, cursor, time, byte_count: 0 };
         Self {
             directory,
             name,
             pages: PageCursor::new(replica, snapshot),
             manifest: Manifest::new(),
+            exclusion,
             snapshot,
         }
     }
@@ -83,9 +97,12 @@ impl SnapshotUpload {
         self.name
     }
 
-    /// Opens a snapshot of `engine`, and returns it with the time of the last write of `replica`.
-    pub fn open_snapshot(engine: &dyn Engine, replica: ReplicaId) -> StorageResult<(SnapshotId, WallTime)> {
-        read_stored_time(engine, replica).map(|time| (engine.open_snapshot(), time))
+    /// Opens a snapshot of `engine`, and returns it with the progress of `replica`.
+    pub fn open_snapshot(
+        engine: &dyn Engine,
+        replica: ReplicaId,
+    ) -> StorageResult<(SnapshotId, StoredProgress)> {
+        read_stored_progress(engine, replica).map(|progress| (engine.open_snapshot(), progress))
     }
 
     /// Deletes the pages so far, unless an earlier attempt with the same name is complete.
@@ -107,6 +124,7 @@ impl SnapshotUpload {
         engine: &dyn Engine,
         max_bytes: usize,
     ) -> ArchiveResult<(usize, Option<SnapshotName>)> {
+        self.exclusion.take().map_or(Ok(()), |exclusion| exclusion.upload_object(store, self.directory))?;
         let page = self.pages.read_page(engine, max_bytes)?;
         let page_bytes = page.as_ref().map_or(0, |page| page.mutations.len());
         if let Some(page) = page {

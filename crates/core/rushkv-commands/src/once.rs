@@ -156,7 +156,7 @@ pub(crate) fn execute_once(context: &mut Context<'_>, arguments: &[&[u8]]) -> Re
         command.get_script_command().is_some() || command.get_keys().iter().any(|&key| key != arguments[1]);
     let (view, now) = (context.view, context.environment.now);
     let record = find_once_record(view, record_key, now);
-    let remaining_ms = LostRecords::find_remaining_time(view, &record_name, now);
+    let remaining_ms = LostRecords::find_remaining_time(view, (&record_name, arguments[1]), now);
     // A guard has the deadline of its record. Both lookups precede the first failure, so that they share a round of loads.
     let guard = match needs_guard || matches!(record, Ok(Some(_))) {
         true => find_once_record(view, guard_key, now)?,

@@ -55,7 +55,7 @@ pub fn compute_time_offset(now: WallTime, next_version: Version) -> u64 {
 /// The hidden keys that are lost although the effects of their requests may exist. It expires with the last of them.
 #[derive(Debug, Default)]
 pub struct LostRecords {
-    /// The slots of their names.
+    /// The slots of their names, after a salvage, or of the keys of their requests, after a restore.
     pub slots: Vec<Range<Slot>>,
     /// It is `None` from a salvage that has lost the partition's time until the forced recovery.
     pub expires_at: Option<WallTime>,
@@ -84,16 +84,18 @@ impl LostRecords {
         });
     }
 
-    /// Returns the milliseconds for which the absence of the hidden key `name` proves nothing, if there are any.
+    /// Returns the milliseconds for which the absence of the hidden key `name` for `key` proves nothing, if there are any.
     pub(crate) fn find_remaining_time(
         view: &dyn View,
-        name: &[u8],
+        (name, key): (&[u8], &[u8]),
         now: WallTime,
     ) -> std::result::Result<Option<u64>, Miss> {
         let header = view.get_header(LOST_RECORDS_KEY)?.filter(|header| !header.is_expired(now));
         let records = header.as_ref().map(Self::decode_header);
-        let records =
-            records.filter(|records| records.slots.iter().any(|slots| slots.contains(&compute_slot(name))));
+        let records = records.filter(|records| {
+            let own_slots = [name, key].map(compute_slot);
+            records.slots.iter().any(|slots| own_slots.iter().any(|slot| slots.contains(slot)))
+        });
         Ok(records
             .map(|records| records.expires_at.map_or(ONCE_RETENTION_MS, |time| time.saturating_sub(now))))
     }
@@ -147,12 +149,12 @@ impl Command<'_> {
     }
 }
 
-/// `RKV.ADVANCE key [version time [LOSTRECORDS]]` prepares the partition of `key` for the restore of a [`KnownHistory`]. With
-/// `LOSTRECORDS`, clients may repeat requests of that history here. Without a history, the versions continue at the current time.
+/// `RKV.ADVANCE key [version time [LOSTRECORDS [slot]]]` prepares the partition of `key` for the restore of a [`KnownHistory`]. With
+/// `LOSTRECORDS`, clients may repeat requests of that history here, in `slot` or in any. Without a history, the versions continue at the current time.
 pub(crate) fn execute_advance(context: &mut Context<'_>, arguments: &[&[u8]]) -> Result {
     let environment @ Environment { now, next_version, .. } = context.environment;
     context.require_feature_version("RKV.ADVANCE")?;
-    let (offset, lost_time) = match arguments[2..] {
+    let (offset, loss) = match arguments[2..] {
         [] => (compute_time_offset(now, next_version), None),
         // The server checks the role only for the commands that it receives.
         _ if context.is_nested => {
@@ -161,12 +163,19 @@ pub(crate) fn execute_advance(context: &mut Context<'_>, arguments: &[&[u8]]) ->
         [version, time, ref options @ ..] => {
             let version = Version(parse_count(version, 0, NOT_AN_INTEGER)?);
             let history = KnownHistory { version, time: parse_count(time, 0, NOT_AN_INTEGER)? };
-            let lost_time = match options {
+            let lost_slots = match options {
                 [] => None,
-                [option] if option.eq_ignore_ascii_case(b"lostrecords") => Some(history.time),
+                [option, ..] if !option.eq_ignore_ascii_case(b"lostrecords") => {
+                    return fail_with(SYNTAX_ERROR);
+                }
+                [_] => Some(0..SLOT_COUNT as Slot),
+                [_, slot] => match parse_count(slot, 0, NOT_AN_INTEGER)? {
+                    slot if slot < SLOT_COUNT as u64 => Some(slot as Slot..slot as Slot + 1),
+                    _ => return fail_with(NOT_AN_INTEGER),
+                },
                 _ => return fail_with(SYNTAX_ERROR),
             };
-            (history.compute_version_offset(now, next_version), lost_time)
+            (history.compute_version_offset(now, next_version), lost_slots.map(|slots| (slots, history.time)))
         }
         _ => return fail_with(SYNTAX_ERROR),
     };
@@ -175,14 +184,17 @@ pub(crate) fn execute_advance(context: &mut Context<'_>, arguments: &[&[u8]]) ->
     }
     let [old_records, offset_header] =
         [LOST_RECORDS_KEY, VERSION_OFFSET_KEY].map(|key| context.view.get_header(key));
-    let (old_deadline, _) = (old_records?.and_then(|header| header.expires_at), offset_header?);
+    let (old_records, _) = (old_records?.filter(|header| !header.is_expired(now)), offset_header?);
+    let mut records = old_records.as_ref().map(LostRecords::decode_header).unwrap_or_default();
     push_version_offset(&environment, offset, context.mutations);
-    let deadline =
-        lost_time.map(|time| time.min(environment.get_ttl_origin()).saturating_add(ONCE_RETENTION_MS));
-    if deadline > Some(now) {
-        let slots = std::iter::once(0..SLOT_COUNT as Slot).collect();
-        LostRecords { slots, expires_at: deadline.max(old_deadline) }
-            .push_mutation(environment.get_write_version(), context.mutations);
+    if let Some((slots, time)) = loss
+        && let deadline = time.min(environment.get_ttl_origin()).saturating_add(ONCE_RETENTION_MS)
+        && deadline > now
+    {
+        records.slots.retain(|old| old.start < slots.start || slots.end < old.end);
+        records.slots.push(slots);
+        records.expires_at = records.expires_at.max(Some(deadline));
+        records.push_mutation(environment.get_write_version(), context.mutations);
     }
     context.reply.write_ok();
     Ok(())

@@ -3,13 +3,14 @@
 
 use rushkv_types::retention::{LogCursor, LogGap};
 use rushkv_types::standby::{
-    Activation, ControlRecord, Location, ReplicaPosition, Role, TransferData, TransferStatus,
+    Activation, ControlRecord, Location, MIN_PROMOTION_GENERATIONS, ReplicaPosition, Role, TransferData,
+    TransferStatus,
 };
 
 use crate::{PairState, PairStatus, Replacement, Side};
 
 /// A cancellation outranks the next generation, to which the sealed side has referred its clients.
-const CANCELLATION_GENERATIONS: u64 = 2;
+const CANCELLATION_GENERATIONS: u64 = MIN_PROMOTION_GENERATIONS - 1;
 
 /// The replacement of the record of one side.
 pub(crate) struct Write {
@@ -175,7 +176,7 @@ impl PairStatus {
             _ => Activation::Promotion(record.role.get_position()),
         };
         // It outranks a switchover that the other side may finish or cancel, and by its time an earlier promotion of that side.
-        let generation = (record.generation + CANCELLATION_GENERATIONS + 1).max(*wall_time);
+        let generation = (record.generation + MIN_PROMOTION_GENERATIONS).max(*wall_time);
         self.build_write(side, generation, Role::Active(activation))
     }
 
@@ -195,6 +196,19 @@ impl PairStatus {
             ),
             _ => Ok(()),
         }
+    }
+
+    /// Returns whether the other side has had a forced recovery since `side` last copied from it.
+    fn may_have_lost_writes(&self, side: Side) -> bool {
+        let Some((source, record)) = self.get_status(side.get_other()).zip(self.find_record(side)) else {
+            return false;
+        };
+        let is_recovered =
+            |position: ReplicaPosition| position.cursor.recovery_epoch < source.cursor.recovery_epoch;
+        self.find_gap() == Some(LogGap::Diverged)
+            || record.role.get_position().is_some_and(is_recovered)
+            // A partition loses its record only together with its data.
+            || source.record.is_none() && !record.role.is_seeding()
     }
 
     /// Returns the next write that makes `side` the standby. It deletes only what `replacement` permits.
@@ -232,14 +246,14 @@ impl PairStatus {
             Some(record) if matches!(record.role, Role::Active(_)) && self.find_record(side).is_none() => {
                 return Err("is active on the standby, with another peer");
             }
-            Some(_) if replacement == Replacement::None => {
-                return Err("has data on the standby that only --replace deletes");
-            }
-            Some(_) if replacement != Replacement::All && self.find_gap() == Some(LogGap::Diverged) => {
+            Some(_) if replacement != Replacement::All && self.may_have_lost_writes(side) => {
                 return Err(
                     "has a copy that may be the only one with the writes that the active side has lost; promote it, \
-                     or add --accept-data-loss",
+                     or pass --replace --accept-data-loss",
                 );
+            }
+            Some(_) if replacement == Replacement::None => {
+                return Err("has data on the standby that only --replace deletes");
             }
             _ => {}
         }

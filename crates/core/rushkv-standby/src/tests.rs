@@ -64,7 +64,11 @@ impl Cluster {
                 return Err("ERR the payload is refused".to_owned());
             }
             TransferRequest::Write { expected, record, .. } if expected == status.record => {
-                status.details.history.record_change(expected.as_ref(), &record, status.cursor);
+                status.details.history.record_change(
+                    (expected.as_ref(), &record),
+                    status.cursor,
+                    (0, status.wall_time),
+                );
                 status.record = Some(record);
                 status.cursor.entry.version += 1;
             }
@@ -242,6 +246,23 @@ fn gap_is_found_without_a_replicating_agent_and_a_diverged_copy_needs_a_confirma
         model.0[EAST].gap = Some(gap);
         assert_eq!(model.run_goal([EAST, WEST], Goal::Inspect).unwrap().get_state(), PairState::Stranded);
         assert_eq!(model.run_goal([EAST, WEST], ATTACH).is_err(), needs_confirmation);
+        model
+            .run_goal([EAST, WEST], Goal::Attach { side: Side::Second, replacement: Replacement::All })
+            .unwrap();
+        assert_eq!(model.get_role(WEST), &Role::Empty);
+    }
+}
+
+#[test]
+fn copy_needs_a_confirmation_after_any_forced_recovery_of_its_source() {
+    for has_record in [false, true] {
+        let mut model = Model::new();
+        model.0[EAST].gap = Some(LogGap::Trimmed);
+        model.replicate_pair([EAST, WEST]);
+        let status = &mut model.0[EAST].status;
+        status.cursor.recovery_epoch = rushkv_types::Epoch::FIRST;
+        status.record.take_if(|_| !has_record);
+        assert!(model.run_goal([EAST, WEST], ATTACH).unwrap_err().contains("may be the only one"));
         model
             .run_goal([EAST, WEST], Goal::Attach { side: Side::Second, replacement: Replacement::All })
             .unwrap();

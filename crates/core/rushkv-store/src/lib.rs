@@ -66,7 +66,7 @@ pub use export_details::export_details;
 pub use fragments::FragmentJoiner;
 pub use log_export::export_log;
 pub use memory_engine::MemoryEngine;
-pub use pages::{Page, PageCursor, WriteApplier, find_max_key_version, read_stored_time};
+pub use pages::{Page, PageCursor, StoredProgress, WriteApplier, find_max_key_version, read_stored_progress};
 pub use payload::{Mode, iter_entry_mutations};
 pub use salvage::{decode_version, remove_damaged_slots};
 pub use store::{

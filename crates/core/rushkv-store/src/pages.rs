@@ -3,6 +3,7 @@
 use std::ops::RangeInclusive;
 
 use rushkv_commands::{Change, Key, Keyspace, MutationBuffer, decode_mutations};
+use rushkv_types::standby::{ControlRecord, decode_message};
 use rushkv_types::storage::{Engine, PartWriter, Scan, SnapshotId, StorageResult, TOMBSTONE_BUDGET_BYTES};
 use rushkv_types::{ReplicaId, Slot, Version, WallTime, compute_slot};
 use serde_bytes::ByteBuf;
@@ -11,6 +12,7 @@ use crate::apply_payloads;
 use crate::layout::{self, build_corruption};
 use crate::partition::read_stored_state;
 use crate::payload::{PartitionState, Payload};
+use crate::store::CONTROL_KEY;
 
 /// A [`WriteApplier`] writes to its engine whenever it has collected this much.
 const APPLY_BYTES: usize = if cfg!(test) { 256 } else { 16 << 20 };
@@ -77,9 +79,24 @@ impl PageCursor {
     }
 }
 
-/// Returns the time of the last write that `engine` holds of `replica`.
-pub fn read_stored_time(engine: &dyn Engine, replica: ReplicaId) -> StorageResult<WallTime> {
-    Ok(read_stored_state(engine, replica)?.time)
+/// How far the stored data of a replica reaches.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct StoredProgress {
+    /// The time of its last write.
+    pub time: WallTime,
+    /// It is an incomplete copy of another cluster's partition.
+    pub is_seeding: bool,
+}
+
+/// Returns the progress of `replica` in `engine`.
+pub fn read_stored_progress(engine: &dyn Engine, replica: ReplicaId) -> StorageResult<StoredProgress> {
+    let mut key = Vec::new();
+    layout::write_header_key(&mut key, replica, CONTROL_KEY, layout::compute_position(CONTROL_KEY.name));
+    let value = engine.get_value(&key)?;
+    let header = value.as_deref().map(layout::decode_header).transpose()?;
+    let record = header.and_then(|header| decode_message::<ControlRecord>(header.value));
+    let is_seeding = record.is_some_and(|record| record.role.is_seeding());
+    Ok(StoredProgress { time: read_stored_state(engine, replica)?.time, is_seeding })
 }
 
 /// Returns the highest version of a key in the `mutations` of a page or a write.

@@ -1,8 +1,10 @@
 //! Turns committed log entries into the writes that a consumer of the change feed may see.
 
+use std::ops::RangeInclusive;
+
 use rushkv_commands::{Change, Keyspace, MutationBuffer, WRITE_SEPARATOR_KEY};
 use rushkv_types::feed::FeedWrite;
-use rushkv_types::standby::{ControlRecord, decode_message};
+use rushkv_types::standby::{ControlHistory, ControlRecord, decode_extended};
 use rushkv_types::storage::{StorageResult, is_continued_payload};
 use rushkv_types::{EntryId, Version, WallTime};
 
@@ -33,20 +35,24 @@ pub struct WriteReader {
     pub seeding_time: Option<WallTime>,
     /// The entry that has completed that copy, unless a later one has started another.
     pub seeding_end: Option<Version>,
+    /// Each [`ControlHistory::uncopied_period`].
+    pub uncopied_periods: Vec<RangeInclusive<WallTime>>,
     separates_batches: bool,
     joiner: FragmentJoiner,
     mutations: MutationBuffer,
 }
 
 /// Returns the control record that `payload` stores.
-fn find_control_record(payload: &Payload<'_>) -> StorageResult<Option<ControlRecord>> {
-    let mut record: Option<ControlRecord> = None;
-    for mutation in payload.iter_mutations() {
+fn find_control_record(payload: &Payload<'_>) -> StorageResult<Option<(ControlRecord, ControlHistory)>> {
+    let mut record = None;
+    // An activation has no other mutation.
+    let max_count = if payload.state.mode == Mode::Active { 1 } else { usize::MAX };
+    for mutation in payload.iter_mutations().take(max_count) {
         let mutation = mutation?;
         if mutation.key == CONTROL_KEY
             && let Change::PutHeader(header) = mutation.change
         {
-            record = decode_message(header.value);
+            record = decode_extended(header.value);
         }
     }
     Ok(record)
@@ -84,9 +90,8 @@ impl WriteReader {
         }
         let Some(payload) = self.joiner.push_entry(bytes)? else { return Ok(()) };
         let payload = Payload::decode_payload(&payload)?;
-        if payload.state.mode != Mode::Active
-            && let Some(record) = find_control_record(&payload)?
-        {
+        if let Some((record, history)) = find_control_record(&payload)? {
+            self.uncopied_periods.extend(history.uncopied_period);
             if record.role.is_seeding() {
                 (self.seeding_time, self.seeding_end) =
                     (self.seeding_time.or(Some(payload.state.time)), None);

@@ -7,13 +7,11 @@ use rushkv_cli_support::admin_client::AdminClient;
 use rushkv_cli_support::duration::{format_duration_ms, parse_duration_ms};
 use rushkv_cli_support::output::write_output;
 use rushkv_cli_support::size::{format_bytes, parse_size};
-use rushkv_client::{Client, Reply, Request};
+use rushkv_cli_support::transfer_status::fetch_transfer_statuses;
+use rushkv_client::Reply;
 use rushkv_manager::admin::AdminRequest;
-use rushkv_resp::encode_request;
 use rushkv_types::feed::{FEED_DISABLED_ERROR, FeedRequest};
 use rushkv_types::retention::LogRetention;
-use rushkv_types::standby::{TransferReply, TransferRequest, decode_message, encode_message};
-use rushkv_types::{PartitionId, get_slot_range};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
@@ -90,25 +88,9 @@ async fn require_no_standby(client: &AdminClient) -> anyhow::Result<()> {
     if status.retention.log.is_none() {
         return Ok(());
     }
-    let (client, argument) =
-        (Client::new(client.get_config().clone()), encode_message(&TransferRequest::ReadStatus));
-    let start_call = |partition: PartitionId| {
-        let (slot, mut commands) =
-            (get_slot_range(partition, status.partitions.len() as u32).start, Vec::new());
-        encode_request(
-            &mut commands,
-            &[b"RKV.PARTITION", partition.to_string().as_bytes(), b"TRANSFER", &argument],
-        );
-        (partition, client.submit_request(Request { slot, commands: &commands, ..Request::default() }))
-    };
-    let calls: Vec<_> = status.partitions.iter().map(|partition| start_call(partition.id)).collect();
-    for (partition, call) in calls {
-        let reply = call.await?.decode_reply();
-        let transfer: Option<TransferReply> =
-            reply.as_ref().and_then(Reply::as_bytes).and_then(decode_message);
-        if let Some(record) =
-            transfer.with_context(|| format!("partition {partition} has replied {reply:?}"))?.status.record
-        {
+    let partitions = status.partitions.iter().map(|partition| partition.id);
+    for transfer_status in fetch_transfer_statuses(client, &status, partitions).await? {
+        if let Some(record) = transfer_status.record {
             bail!(
                 "the replication between this cluster and cluster {} needs the retained log",
                 record.peer.cluster

@@ -10,6 +10,7 @@ use std::time::{Duration, Instant, UNIX_EPOCH};
 use anyhow::{Context, anyhow, bail, ensure};
 use rushkv_archive::{ArchiveProgress, KeySelection, Pin, RestorePlan};
 use rushkv_cli_support::admin_client::AdminClient;
+use rushkv_cli_support::transfer_status::fetch_transfer_statuses;
 use rushkv_client::Client;
 use rushkv_proxy::Keyspace;
 use rushkv_resp::{encode_request, split_arguments};
@@ -230,7 +231,12 @@ pub async fn restore_archive(
     let selection = options.describe_selection();
     let slots = restore.partitions.iter().map(|&partition| restore.get_slots(partition)).collect();
     let description = format!("{source_cluster} {time:?} {history:?} {selection}");
-    let mut run = Run::new(&restore.client, &status, description, partition_count, slots);
+    let statuses =
+        fetch_transfer_statuses(&restore.client, &status, restore.list_target_partitions().into_iter())
+            .await
+            .context("nothing was restored")?;
+    let mut run =
+        Run::new(&restore.client, (&status.cluster, &statuses), description, partition_count, slots);
     let (work, totals) = if options.apply {
         restore.apply_run(&mut run).await?
     } else {
@@ -358,7 +364,7 @@ impl Restore<'_> {
         let version = Some(key_versions.fold(Version(time.saturating_mul(1000)), Version::max));
         let lost_partitions = self.list_partitions_without_records(&work);
         let find_records = |partition| match lost_partitions.contains(&partition) {
-            true => Some(Records::Lost),
+            true => Some(Records::Lost(self.source.selection.find_slot())),
             false => (!self.is_target_the_source).then_some(Records::Complete),
         };
         advance_versions(

@@ -81,7 +81,7 @@ pub async fn restore_backup(
         time: manifest.ended_at_ms.unwrap_or(manifest.started_at_ms),
         version: manifest.max_key_version,
     };
-    advance_versions(client, status.partitions.len() as u32, source, |_| Some(Records::Lost))
+    advance_versions(client, status.partitions.len() as u32, source, |_| Some(Records::Lost(None)))
         .await
         .context("nothing was restored")?;
     let lease = lock_empty_cluster(client).await?;
@@ -118,7 +118,8 @@ pub(super) struct SourceHistory {
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Records {
     Complete,
-    Lost,
+    /// Has the only slot that is restored, if there is one.
+    Lost(Option<Slot>),
 }
 
 /// Moves the versions beyond any that a client can hold from `source`, in each partition for which `find_records` has a result.
@@ -136,8 +137,11 @@ pub(super) async fn advance_versions(
         let client = client.clone();
         calls.spawn(async move {
             let (version, time) = (version.to_string(), source.time.to_string());
-            let mut arguments = vec!["RKV.ADVANCE", &key, &version, &time];
-            arguments.extend((records == Records::Lost).then_some("LOSTRECORDS"));
+            let mut arguments = vec!["RKV.ADVANCE".to_owned(), key, version, time];
+            if let Records::Lost(slot) = records {
+                arguments.push("LOSTRECORDS".to_owned());
+                arguments.extend(slot.map(|slot| slot.to_string()));
+            }
             match client.execute_command(&arguments).await.map_err(anyhow::Error::from) {
                 Err(error) if is_rejected_by_earlier_release(&error) => {
                     Ok(client.execute_command(&arguments[..2]).await?)

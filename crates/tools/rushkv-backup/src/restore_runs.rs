@@ -10,7 +10,7 @@ use anyhow::{Context, ensure};
 use rushkv_archive::RestoreEnd;
 use rushkv_cli_support::admin_client::AdminClient;
 use rushkv_client::{Client, Error, Transaction};
-use rushkv_manager::admin::ClusterStatus;
+use rushkv_types::standby::TransferStatus;
 use rushkv_types::{PartitionId, Slot, WallTime, get_slot_range};
 use serde::{Deserialize, Serialize};
 
@@ -114,18 +114,25 @@ async fn fetch_hash(client: &AdminClient, key: &str) -> anyhow::Result<Vec<(Stri
 }
 
 impl Run {
-    /// Describes a run that changes the sorted `slots`. Commands with one `description` continue each other.
+    /// Describes a run that changes the sorted `slots`, whose partitions have `statuses`. Commands with one `description` continue
+    /// each other.
     pub fn new(
         client: &AdminClient,
-        status: &ClusterStatus,
+        (cluster, statuses): (&str, &[TransferStatus]),
         description: String,
         partition_count: u32,
         mut slots: Vec<Range<Slot>>,
     ) -> Self {
         slots.dedup_by(|next, kept| (kept.end == next.start).then(|| kept.end = next.end).is_some());
         let record = RunRecord { id: 0, lease_id: 0, partition_count, slots, result: None };
-        let epoch_sum: u64 = status.partitions.iter().map(|partition| partition.recovery_epoch.0).sum();
-        let target_history = format!("{} {epoch_sum}", status.cluster);
+        let epoch_sum: u64 = statuses.iter().map(|status| status.cursor.recovery_epoch.0).sum();
+        // A failback copies the progress back, with the generation of the promotion.
+        let generation_sum: u128 = statuses
+            .iter()
+            .flat_map(|status| &status.record)
+            .map(|record| u128::from(record.generation))
+            .sum();
+        let target_history = format!("{cluster} {epoch_sum} {generation_sum}");
         Self { client: client.clone(), description, target_history, record, overlapping: BTreeMap::new() }
     }
 

@@ -11,3 +11,4 @@ pub mod frontend;
 pub mod progress;
 pub mod reload;
 pub mod size;
+pub mod transfer_status;

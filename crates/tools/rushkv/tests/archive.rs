@@ -263,7 +263,11 @@ fn restore_refuses_the_retry_of_a_request_whose_record_is_lost() {
         partition_count: 3,
         extra_arguments: Vec::new(),
     };
-    assert!(retry_after_restore(&SecureCluster::start(settings)).contains("may have been executed"));
+    let target = SecureCluster::start(settings);
+    assert!(retry_after_restore(&target).contains("may have been executed"));
+    for key in (2..USER_COUNT).map(|index| format!("{{user:{index}}}:count")) {
+        assert_eq!(target.try_line(&format!("RKV.ONCE {key} request INCR {key}")), "Integer(1)");
+    }
 
     let servers = source.list_nodes(common::Role::Server);
     source.kill_nodes(&servers).unwrap();
@@ -285,6 +289,120 @@ fn restore_refuses_the_retry_of_a_request_whose_record_is_lost() {
     assert!(retry_after_restore(&source).contains("may have been executed"));
 }
 
+/// Returns `rushkv standby` with the arguments that spaces separate in `line`.
+fn create_standby_command(active: &SecureCluster, standby: &SecureCluster, line: &str) -> Command {
+    let mut command = active.create_user_command("admin", "standby");
+    command.args(line.split_whitespace()).args(["--standby", &standby.list_addresses().join(",")]);
+    command
+}
+
+/// Repeats the command until it succeeds, and prints `expected`.
+fn wait_for_standby_output(active: &SecureCluster, standby: &SecureCluster, line: &str, expected: &str) {
+    let check_output = || {
+        let output = create_standby_command(active, standby, line).output()?;
+        ensure!(output.status.success() && str::from_utf8(&output.stdout)?.contains(expected), "{output:?}");
+        Ok(())
+    };
+    wait_until(TIMEOUT, check_output).unwrap()
+}
+
+/// Returns an agent with `options` once it has copied all writes.
+fn start_replication(active: &SecureCluster, standby: &SecureCluster, options: &str) -> Process {
+    let agent =
+        Process(create_standby_command(active, standby, &format!("replicate {options}")).spawn().unwrap());
+    wait_for_standby_output(active, standby, &format!("status {options}"), "lack 0 log entries");
+    agent
+}
+
+/// Starts an empty peer of `active` whose servers have the option `archive_option`, and attaches it.
+fn attach_standby(active: &SecureCluster, archive_option: &str) -> SecureCluster {
+    let standby = active.start_peer(ClusterSettings {
+        server_count: 3,
+        manager_count: 1,
+        partition_count: 4,
+        extra_arguments: vec![format!("--server-option={archive_option}")],
+    });
+    standby.run_admin_line("changes enable").unwrap();
+    wait_for_standby_output(active, &standby, "attach", "");
+    standby
+}
+
+/// Waits until a preview of the restore with `options` fails with `expected`.
+fn wait_for_refused_restore(target: &SecureCluster, options: &str, expected: &str) {
+    let check_preview = || {
+        let result = target.run_admin_line(&format!("archive restore {options}"));
+        ensure!(result.as_ref().is_err_and(|error| error.to_string().contains(expected)), "{result:?}");
+        Ok(())
+    };
+    wait_until(TIMEOUT, check_preview).unwrap()
+}
+
+#[test]
+fn archive_that_starts_during_a_seeding_refuses_the_restore_of_its_end() {
+    let directories = [(); 2].map(|()| create_memory_directory());
+    let options = directories.each_ref().map(|directory| format!("archive={}", directory.path().display()));
+    let active = start_archived_cluster(&options[..1]);
+    let standby = attach_standby(&active, &options[1]);
+    wait_until(TIMEOUT, || standby.run_admin_line("verify")).unwrap();
+    standby.run_admin_line("archive enable --interval 200ms").unwrap();
+    wait_for_refused_restore(&active, &format!("--{}", options[1]), "it was being copied");
+}
+
+#[test]
+fn archive_restores_no_time_at_which_it_lacks_the_writes_of_the_other_side() {
+    let directories = [(); 2].map(|()| create_memory_directory());
+    let options = directories.each_ref().map(|directory| format!("archive={}", directory.path().display()));
+    let archives = options.each_ref().map(|option| format!("--{option}"));
+    let first = start_archived_cluster(&options[..1]);
+    let second = attach_standby(&first, &options[1]);
+    second.run_admin_line("archive enable --interval 200ms").unwrap();
+    let agent = start_replication(&first, &second, "");
+    let copied_time = wait_for_archive_end(&second, &archives[1], 2).1;
+    drop(agent);
+    write_users(&first, "second");
+    let (first_state, first_time) = (read_users(&first), read_current_time());
+    wait_for_standby_output(&first, &second, "promote --accept-data-loss", "");
+    write_users(&second, "third");
+    let second_time = read_current_time();
+    wait_for_standby_output(&second, &first, "attach --replace", "");
+    let _agent = start_replication(&second, &first, "");
+    for archive in &archives {
+        wait_for_archive_end(&second, archive, 3);
+    }
+
+    for (archive, time) in archives.iter().zip([&second_time, &first_time]) {
+        wait_for_refused_restore(
+            &second,
+            &format!("{archive} --time {time}"),
+            "whose writes were not copied",
+        );
+    }
+    second.run_admin_line(&format!("archive restore {} --time {copied_time}", archives[1])).unwrap();
+    second.run_admin_line(&format!("archive restore {} --time {first_time} --apply", archives[0])).unwrap();
+    assert_eq!(read_users(&second), first_state);
+}
+
+#[test]
+fn restore_that_is_repeated_after_a_promotion_and_a_failback_skips_no_partition() {
+    let directories = [(); 2].map(|()| create_memory_directory());
+    let options = directories.each_ref().map(|directory| format!("archive={}", directory.path().display()));
+    let mut first = start_archived_cluster(&options[..1]);
+    let second = attach_standby(&first, &options[1]);
+    let (expected, restore) = (read_users(&first), interrupt_restore(&first, &format!("--{}", options[0])));
+    drop(start_replication(
+        &first,
+        &second,
+        &format!("--partitions {}", find_partition("rushkv:restore-progress")),
+    ));
+    wait_for_standby_output(&first, &second, "promote --accept-data-loss --discard-seeding", "");
+    wait_for_standby_output(&second, &first, "attach --replace", "");
+    let _agent = start_replication(&second, &first, "");
+    wait_for_standby_output(&second, &first, "switch", "");
+    first.run_admin_line(&restore).unwrap();
+    first.reconnect_client();
+    assert_eq!(read_users(&first), expected);
+}
+
 #[test]
 fn feed_and_archive_of_a_standby_have_each_write_of_a_copied_batch() {
     let directory = create_memory_directory();
@@ -299,30 +417,13 @@ fn feed_and_archive_of_a_standby_have_each_write_of_a_copied_batch() {
     let standby = active.start_peer(create_settings());
     active.run_admin_line("changes enable").unwrap();
     standby.run_admin_line("archive enable --interval 200ms").unwrap();
-    let create_command = |action| {
-        let mut command = active.create_user_command("admin", "standby");
-        command.args([action, "--standby", &standby.list_addresses().join(",")]);
-        command
-    };
-    let wait_for_output = |action, expected| {
-        let check_output = || {
-            let output = create_command(action).output()?;
-            ensure!(
-                output.status.success() && str::from_utf8(&output.stdout)?.contains(expected),
-                "{output:?}"
-            );
-            Ok(())
-        };
-        wait_until(TIMEOUT, check_output).unwrap()
-    };
     // The standby's archive advances only while an agent runs.
     let copy_writes = || {
-        let _agent = Process(create_command("replicate").spawn().unwrap());
-        wait_for_output("status", "lack 0 log entries");
+        let _agent = start_replication(&active, &standby, "");
         // The seeding is the only gap.
         wait_for_archive_end(&standby, &archive, 2).0
     };
-    wait_for_output("attach", "");
+    wait_for_standby_output(&active, &standby, "attach", "");
     assert!(
         active.run_admin_line("changes disable").unwrap_err().to_string().contains("needs the retained log")
     );

@@ -15,7 +15,7 @@ use rushkv_archive::{
     upload_log,
 };
 use rushkv_replication::{Arrival, LogProgress, Replicator};
-use rushkv_store::{Mode, Store};
+use rushkv_store::{Mode, Store, StoredProgress};
 use rushkv_types::driver::{Host, JobLane};
 use rushkv_types::retention::{ArchivePolicy, LogCursor, LogGap};
 use rushkv_types::storage::{Engine, SnapshotId, StorageError, StorageResult};
@@ -120,7 +120,7 @@ enum Outcome {
     ExclusionUploaded(Owner, ArchiveResult<ExclusionUpdate>),
     /// Has the exclusions that were written before the log object.
     LogUploaded(Owner, ExclusionUpdate, ArchiveResult<Result<LogName, LogGap>>),
-    SnapshotOpened(Owner, ReplicaId, StorageResult<(SnapshotId, WallTime)>),
+    SnapshotOpened(Owner, ReplicaId, StorageResult<(SnapshotId, StoredProgress)>),
     PageUploaded(Owner, Box<SnapshotUpload>, ArchiveResult<(usize, Option<SnapshotName>)>),
     SnapshotClosed,
     /// Has the end of the chain, unless that is broken.
@@ -323,6 +323,11 @@ impl Archiver {
         if let Some(archive) = self.partitions.get_mut(&partition) {
             archive.source_time = time;
         }
+    }
+
+    /// Returns the last argument of [`Self::record_source_time`] since the promotion of `partition`, or 0.
+    pub fn get_source_time(&self, partition: PartitionId) -> WallTime {
+        self.partitions.get(&partition).map_or(0, |archive| archive.source_time)
     }
 
     /// Returns the age of the oldest write that may not be restorable.
@@ -818,7 +823,7 @@ impl Archiver {
         scope: &mut Scope<'_>,
         owner: Owner,
         replica: ReplicaId,
-        (snapshot, write_time): (SnapshotId, WallTime),
+        (snapshot, progress): (SnapshotId, StoredProgress),
     ) {
         let partition = owner.partition;
         let Some(archive) = self.find_archive(owner) else { return scope.close_snapshot(snapshot) };
@@ -831,10 +836,10 @@ impl Archiver {
         };
         let (directory, cursor) =
             (scope.get_directory(partition), scope.replicator.get_applied_cursor(partition));
-        let time = write_time.max(scope.get_earliest_time());
+        let times = (progress, scope.get_earliest_time()..=scope.get_max_time());
         self.early_snapshots.push((
             owner,
-            Box::new(SnapshotUpload::new((directory, generation), (replica, snapshot), cursor, time)),
+            Box::new(SnapshotUpload::new((directory, generation), (replica, snapshot), cursor, times)),
         ));
     }
 

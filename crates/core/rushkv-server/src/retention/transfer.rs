@@ -266,13 +266,25 @@ impl Server {
                 self.send_error(host, origin, message)
             }
             TransferRequest::Write { expected, record, payload } if expected == status.record => {
-                let mut history = status.details.history;
-                history.record_change(expected.as_ref(), &record, status.cursor);
+                let history = self.advance_history(call, status, &record);
                 return self.write_transfer(host, request, call, (expected, record, history), payload);
             }
             _ => self.send_reply(host, origin, Version::NONE, &encode_reply(status, TransferData::None)),
         }
         None
+    }
+
+    /// Returns the history after `record` has replaced the one of `status`.
+    fn advance_history(&self, call: Call, status: TransferStatus, record: &ControlRecord) -> ControlHistory {
+        let current_time =
+            self.store.get_partition_time(call.partition).max(self.archiver.get_source_time(call.partition));
+        let mut history = status.details.history;
+        history.record_change(
+            (status.record.as_ref(), record),
+            status.cursor,
+            (current_time, call.latest_wall_time),
+        );
+        history
     }
 
     /// Returns the reason to wait if a reply of about `max_bytes` has no room. A read of 0 bytes returns no data.

@@ -130,7 +130,8 @@ impl Store {
                 ControlRecord { sequence: 0, generation: 0, peer: Location::UNKNOWN, role }
             }
         };
-        history.record_change(old_record.as_ref(), &record, cursor);
+        let times = (partition.pending_state.time, call.latest_wall_time);
+        history.record_change((old_record.as_ref(), &record), cursor, times);
         let outcome = self.write_control_record(call, (old_record.as_ref(), &record), &history, None);
         assert!(matches!(outcome, Ok(Outcome::Write(_))), "a record without a payload yielded {outcome:?}");
         get_partition_mut(&mut self.partitions, call.partition).has_unchecked_recovery = false;

@@ -151,6 +151,20 @@ fn restore_exceeds_the_versions_of_its_source_and_refuses_possible_retries() {
 }
 
 #[test]
+fn restores_of_single_slots_refuse_the_retries_of_only_their_keys() {
+    let mut harness = create_harness();
+    for hash_key in ["plain", "user:1"] {
+        let (time, slot) = (harness.wall_time, rushkv_types::compute_slot(hash_key.as_bytes()));
+        assert_eq!(harness.run_command(&format!("RKV.ADVANCE key 1 {time} LOSTRECORDS {slot}")), "+OK\r\n");
+    }
+    for (key, is_refused) in [("plain", true), ("{user:1}:count", true), ("{user:2}:count", false)] {
+        let reply = harness.run_command(&format!("RKV.ONCE {key} id INCR {key}"));
+        assert_eq!(reply.contains("may have been executed"), is_refused, "{key}: {reply}");
+    }
+    assert!(harness.run_command("RKV.ADVANCE key 1 1 LOSTRECORDS 16384").starts_with("-ERR"));
+}
+
+#[test]
 fn salvage_keeps_the_versions_whatever_it_loses() {
     for lost_range in [build_state_range(), layout::build_keyspace_range(REPLICA, Keyspace::Hidden, 0)] {
         let mut harness = create_harness();

@@ -89,6 +89,13 @@ fn decode_text(bytes: &[u8]) -> String {
     String::from_utf8_lossy(bytes).into_owned()
 }
 
+/// Returns the words of the push in the `value` of a receipt, unless its key is long.
+fn decode_push(value: &[u8]) -> Option<Vec<String>> {
+    // The length of a short key has one byte.
+    let release = value.get(9 + usize::from(value[8])..).filter(|_| value[8] < 128)?;
+    Some(split_arguments(release)[3..].iter().copied().map(decode_text).collect())
+}
+
 /// Returns the commands that have the effect of `mutations` on hashes of dead letters.
 fn list_dead_letter_writes(mutations: &[Mutation<'_>]) -> Vec<String> {
     let mut commands = BTreeMap::new();
@@ -150,14 +157,7 @@ impl ReceiptLedger {
                 }
                 (b"p", _) if !is_pop => self.cancel_receipts(|_| true),
                 ([b'p', b'r', ..], Change::PutHeader(header)) if header.expires_at.is_none() => {
-                    // The length of a short key has one byte.
-                    let release = header
-                        .value
-                        .get(9 + usize::from(header.value[8])..)
-                        .filter(|_| header.value[8] < 128);
-                    let Some(release) = release else { continue };
-                    let push: Vec<_> =
-                        split_arguments(release)[3..].iter().copied().map(decode_text).collect();
+                    let Some(push) = decode_push(header.value) else { continue };
                     let may_be_cancelled = self.expiring_keys.contains(&push[1]);
                     let deadline_index = self.deadlines.get_current_index(push[1].as_bytes());
                     let receipt =

@@ -55,7 +55,9 @@ fn get_advice(state: PairState) -> Option<&'static str> {
         PairState::Conflicting => {
             "both sides accept writes; `standby replicate` stops the one that was not promoted last"
         }
-        PairState::Unpaired => "run `standby attach`",
+        PairState::Unpaired => {
+            "run `standby attach`, or `standby promote` if the active side has lost its data"
+        }
         PairState::Unreachable => "a primary has not answered",
     })
 }
