@@ -13,7 +13,7 @@ use rushkv_cli_support::admin_client::AdminClient;
 use rushkv_cli_support::transfer_status::fetch_transfer_statuses;
 use rushkv_client::Client;
 use rushkv_proxy::Keyspace;
-use rushkv_resp::{encode_request, split_arguments};
+use rushkv_resp::split_arguments;
 use rushkv_types::retention::ArchivePolicy;
 use rushkv_types::{
     ClusterId, Epoch, FeatureVersion, PartitionId, Slot, Version, WallTime, compute_slot, get_hash_key,
@@ -474,7 +474,8 @@ impl Restore<'_> {
         let (mut keys, slots) = (self.source.rebuild_keys(plan)?, self.get_slots(partition));
         let is_atomic = self.source.selection.find_slot().is_some();
         let (mut batch, mut totals) = (Batch::new(is_atomic), KeyTotals::default());
-        self.delete_keys(client, workers, slots.clone(), (&mut batch, &mut totals)).await?;
+        let deleted_keys =
+            self.delete_keys(client, workers, slots.clone(), (&mut batch, &mut totals)).await?;
         let (mut reserved_keys, mut written_keys) = (BTreeSet::new(), BTreeSet::new());
         while let Some(chunk) = keys.read_commands()? {
             let (mut commands, mut parser) = (&chunk[..], create_parser());
@@ -487,7 +488,10 @@ impl Restore<'_> {
                 }
                 totals.record_name(key);
                 if self.options.apply {
-                    written_keys.extend(is_atomic.then(|| key.to_vec()));
+                    // An application may have created it since the scan.
+                    if is_atomic && written_keys.insert(key.to_vec()) && !deleted_keys.contains(key) {
+                        batch.add_deletion(client, workers, key).await?;
+                    }
                     batch.add_command(client, workers, slot, command).await?;
                 }
             }
@@ -525,17 +529,18 @@ impl Restore<'_> {
         self.source.selection.contains_key(key) && !is_reserved_key(key)
     }
 
-    /// Counts the selected keys of the cluster in `slots`, and deletes them unless this is a preview.
+    /// Counts the selected keys of the cluster in `slots`, and deletes them unless this is a preview. Returns their names if
+    /// the selection has one slot.
     async fn delete_keys(
         &self,
         client: &Client,
         workers: &Workers,
         slots: Range<Slot>,
         (batch, totals): (&mut Batch, &mut KeyTotals),
-    ) -> anyhow::Result<()> {
+    ) -> anyhow::Result<BTreeSet<Vec<u8>>> {
         let convert_error = |error| anyhow!("cannot replace the keys of the slots {slots:?}: {error}");
         let keyspace = Keyspace::open(client).await.map_err(convert_error)?;
-        let mut start = slots.start;
+        let (mut start, mut deleted_keys) = (slots.start, BTreeSet::new());
         while start < slots.end {
             let partition = get_partition(start, self.target_partition_count);
             let partition_slots = get_slot_range(partition, self.target_partition_count);
@@ -557,14 +562,13 @@ impl Restore<'_> {
                     totals.replaced_count += 1;
                     totals.record_name(key);
                     if self.options.apply {
-                        let mut command = Vec::new();
-                        encode_request(&mut command, &[&b"DEL"[..], key]);
-                        batch.add_command(client, workers, compute_slot(key), &command).await?;
+                        deleted_keys.extend(self.source.selection.find_slot().map(|_| key.to_vec()));
+                        batch.add_deletion(client, workers, key).await?;
                     }
                 }
             }
         }
-        Ok(())
+        Ok(deleted_keys)
     }
 }
 

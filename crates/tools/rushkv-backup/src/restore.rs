@@ -243,6 +243,18 @@ impl Batch {
         Ok(())
     }
 
+    /// Appends the deletion of `key`.
+    pub async fn add_deletion(
+        &mut self,
+        client: &Client,
+        workers: &Workers,
+        key: &[u8],
+    ) -> anyhow::Result<()> {
+        let mut command = Vec::new();
+        rushkv_resp::encode_request(&mut command, &[b"DEL", key]);
+        self.add_command(client, workers, compute_slot(key), &command).await
+    }
+
     async fn add_adapted_command(
         &mut self,
         client: &Client,

@@ -735,6 +735,39 @@ fn restore_of_a_hash_key_is_one_transaction_and_fails_if_a_key_is_created_meanwh
 }
 
 #[test]
+fn restore_of_a_hash_key_replaces_the_keys_that_are_created_after_its_scan() {
+    const ITEM_COUNT: usize = 1_000;
+    // Creates or deletes a key, until it is restored.
+    const SCRIPT: &str = "if redis.call('LLEN', KEYS[1]) < 2 and redis.call('DEL', KEYS[1]) == 0 then redis.call('RPUSH', KEYS[1], 'new') end";
+    let directory = create_memory_directory();
+    let cluster = start_archived_cluster(&[format!("archive={}", directory.path().display())]);
+    let archive = format!("--archive={}", directory.path().display());
+    let keys: Vec<_> = (0..50).map(|index| format!("{{inbox}}:{index}")).collect();
+    keys.iter()
+        .for_each(|key| _ = cluster.execute_line(&format!("RPUSH {key}{}", " item".repeat(ITEM_COUNT))));
+    let time = wait_for_archive(&cluster, &archive);
+    for _ in 0..5 {
+        cluster.execute_line(&format!("DEL {}", keys.join(" ")));
+        let mut process = start_admin(
+            &cluster,
+            &format!("archive restore {archive} --time {time} --hash-key inbox --apply"),
+        );
+        let mut cycle = keys.iter().cycle();
+        while process.0.try_wait().unwrap().is_none() {
+            cluster.execute_command(&["EVAL", SCRIPT, "1", cycle.next().unwrap()]);
+        }
+        assert!(process.0.wait().unwrap().success());
+        for key in &keys {
+            assert_eq!(
+                cluster.execute_line(&format!("LLEN {key}")).as_integer(),
+                Some(ITEM_COUNT as i64),
+                "{key}"
+            );
+        }
+    }
+}
+
+#[test]
 #[should_panic(expected = "the restore has succeeded with the write of an application")]
 fn known_issue_restore_of_all_keys_keeps_the_write_of_an_application() {
     let directory = create_memory_directory();
