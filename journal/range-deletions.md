@@ -18,4 +18,4 @@ A range deletion now stands for over 512 elements or 1 MiB of keys. A start uses
 **Test.** `test_deletion_of_many_small_hashes_adds_little_memory`: 533 MiB of 256 with 0.3.0, and 221 to 225 now. A first version with names of 20 bytes
 reached only 274 MiB with 0.3.0, and passed.
 
-**Remaining.** A full disk still gets only range deletions, until compactions have freed enough to leave that level. That case was not measured.
+**Remaining.** A full disk got only range deletions at first; see [that fix](bugs/0.5.0-deletions-on-a-full-disk-exceed-memory.md).

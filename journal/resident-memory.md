@@ -107,3 +107,29 @@ The `RESTORE`s still time out, and nothing bounds the sum of the writes that sev
 
 With this change on an earlier base, one of 200 latency seeds of `lossy_primary_with_one_backup.json` missed the promise of availability: a primary that lost 86% of its frames kept its role.
 The same base without the change passed 900 seeds, and the committed code passes 700. The timeline shows no held write on that server, so the change probably only moved the trace onto a rare gap of the failure detection. That is not proven.
+
+## Reservations for writes
+
+The recording allocator showed what concurrent writes held: one payload per partition besides its request, and up to five copies of a write in each job of the archive and the standby.
+Both now reserve from a budget of the kind that loads and Lua had ([writes](bugs/0.5.0-concurrent-large-writes-exceed-memory.md), [readers](bugs/0.5.0-log-readers-exceed-memory.md)).
+
+The table has the highest peak of three servers in MiB, measured at load averages of 8 to 60 on 8 cores, with one run per figure. The second column has the recording allocator.
+The third adds the size from the event loop's attempt and exact blocks for large entries, which were not measured separately. The last returns freed blocks of a 64th of a budget below 1 GiB at once.
+
+| Workload | `--memory` | Before | Reservations | Known sizes | Immediate return |
+|---|---|---|---|---|---|
+| 48 concurrent `SETRANGE`s of 7 MB | 256 | 309 | | 255, 258 | 207, 213 |
+| 16 concurrent writes of 14 MB | 256 | 336 | 235 | | |
+| The same | 128 | 289 | 220 | | **191** |
+| 24 concurrent scripts that write 28 MB | 512 | 648 | 473 | | |
+| 24 concurrent `RESTORE`s | 256 | 250 | 257, 242, 236 | | 217 |
+| Writes of 21 MiB with a failing archive | 256 | 280 | 232, 256 | 262, 245 | 230, 231 |
+| A standby's backlog of 8 MB per partition | 256 | 291 | 214 | | 213 |
+
+Taking turns did not slow the bursts: the 16 writes took 6.7 s instead of 8.4, and the scripts 8.7 s instead of 23. The load of the machine varied more than that.
+
+- **A wrong guess:** that bounding the live bytes suffices. One peak of 257 MiB had 66 MiB in large blocks; the monitor, which had to wait for a core, had not returned the rest.
+- **Another:** that the attempt on the event loop reveals each size. `SETRANGE` exhausted its work before it had a mutation, so it now reserves before it copies.
+- **Not built: a reservation on each backup.** A primary logs one write beyond its budget, so a server holds three on average, however large the cluster. It holds more if it is the backup of many busy primaries.
+  That needs a message, and an order that prevents a deadlock between two backups.
+- **128 MiB cannot hold writes of 14 MB this way.** The empty process takes 37 MiB, waiting requests up to 67, three logs 42, and the payload, the cache and a checkpoint 56.

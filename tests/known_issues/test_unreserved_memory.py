@@ -1,7 +1,9 @@
-"""Buffers that are allocated without a reservation, and so exceed the `--memory` of a server or a proxy."""
+"""Buffers that would exceed the `--memory` of a server or a proxy without a reservation."""
 
 import contextlib
+import json
 import os
+import subprocess
 import tempfile
 import time
 import unittest
@@ -31,6 +33,13 @@ def execute_until_success(connection: Connection, *arguments: Any) -> None:
         lambda: not isinstance(connection.execute_command(*arguments), ErrorReply),
         f"the success of {arguments[0]}",
     )
+
+
+def read_file_size(path: Path) -> int:
+    """Returns 0 for a temporary file that has been renamed."""
+    with contextlib.suppress(FileNotFoundError):
+        return path.stat().st_size
+    return 0
 
 
 class UnreservedMemoryTest(unittest.TestCase):
@@ -70,6 +79,18 @@ class UnreservedMemoryTest(unittest.TestCase):
         # The allocator and the rest of the process get as much as the buffers.
         self.assert_peak_within([proxy], 2 * 256, 0)
 
+    def test_concurrent_writes_of_many_partitions_stay_within_the_limit(self) -> None:
+        cluster = self.start_cluster(48)
+        proxy = self.enterContext(cluster.run_proxy("--reply-timeout=15000"))
+
+        def write_value(key: str) -> None:
+            with contextlib.closing(Connection(proxy.address)) as connection:
+                execute_until_success(connection, "SETRANGE", key, 6_999_999, "x")
+
+        with ThreadPoolExecutor(48) as executor:
+            list(executor.map(write_value, list_partition_keys(48)))
+        self.assert_peak_within(cluster.servers, MEMORY_MIB, 2)
+
     @known_issue("exceeds the limit")
     def test_concurrent_writes_of_14_mb_stay_within_the_smallest_limit(self) -> None:
         cluster = self.start_cluster(16, memory_mib=128)
@@ -83,7 +104,6 @@ class UnreservedMemoryTest(unittest.TestCase):
             list(executor.map(write_values, list_partition_keys(16)))
         self.assert_peak_within(cluster.servers, 128, 2)
 
-    @known_issue("exceeds the limit")
     def test_group_reads_a_backlog_without_count_within_the_limit(self) -> None:
         cluster = self.start_cluster(1)
         connection = self.connect_proxy(cluster)
@@ -94,7 +114,6 @@ class UnreservedMemoryTest(unittest.TestCase):
         connection.execute_command("XREADGROUP", "GROUP", "workers", "worker", "STREAMS", "events", ">")
         self.assert_peak_within(cluster.servers, MEMORY_MIB, 0)
 
-    @known_issue("exceeds the limit")
     def test_mass_deletion_on_a_full_disk_stays_within_the_limit(self) -> None:
         cluster = self.start_cluster(4, "--faults", memory_mib=192)
         connection = self.connect_proxy(cluster)
@@ -115,10 +134,9 @@ class UnreservedMemoryTest(unittest.TestCase):
         cluster.try_admin("verify")
         self.assert_peak_within(cluster.servers, 192, 10)
 
-    @known_issue("exceeds the limit")
     def test_uploads_of_large_writes_to_a_failing_archive_stay_within_the_limit(self) -> None:
         parent = Path(self.enterContext(tempfile.TemporaryDirectory(prefix="rushkv-")))
-        (link := parent / "archive").symlink_to(tempfile.mkdtemp(dir=parent))
+        (link := parent / "archive").symlink_to(directory := tempfile.mkdtemp(dir=parent))
         cluster = self.start_cluster(24, f"--server-option=archive={link}")
         connection = self.connect_proxy(cluster)
         wait_until(lambda: cluster.try_admin("archive", "enable").returncode == 0, "an enabled archive")
@@ -129,8 +147,15 @@ class UnreservedMemoryTest(unittest.TestCase):
             pairs = [part for index in range(3) for part in (f"{{{key}}}{index}", bytes(7 << 20))]
             execute_until_success(connection, "MSET", *pairs)
         self.assert_peak_within(cluster.servers, MEMORY_MIB, 15)
+        (parent / "repaired").symlink_to(directory)
+        (parent / "repaired").replace(link)
 
-    @known_issue("exceeds the limit")
+        def count_uploaded_partitions() -> int:
+            # An object with 21 MiB of zeros has about 800 bytes, and one without a write under 100.
+            return len({path.parent for path in link.rglob("log/*") if read_file_size(path) > 500})
+
+        wait_until(lambda: count_uploaded_partitions() == 24, "the upload of each write")
+
     def test_backlog_of_a_standby_stays_within_the_limit(self) -> None:
         active, standby = (self.start_cluster(64) for _ in range(2))
         attach_standby(active, standby)
@@ -139,3 +164,12 @@ class UnreservedMemoryTest(unittest.TestCase):
             execute_until_success(connection, "SETRANGE", key, 7_999_999, "x")
         with run_process(build_standby_command("replicate", active, standby)):
             self.assert_peak_within(active.servers + standby.servers, MEMORY_MIB, 15)
+
+            def has_copied_backlog() -> bool:
+                command = [*build_standby_command("status", active, standby), "--json"]
+                output = subprocess.run(command, capture_output=True, check=False).stdout
+                return bool(output) and all(
+                    each["missing_entries"] == 0 for each in json.loads(output)["partitions"]
+                )
+
+            wait_until(has_copied_backlog, "a standby without a backlog", 300)

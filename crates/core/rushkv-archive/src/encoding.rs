@@ -16,11 +16,13 @@ fn compute_checksum(name: &str, bytes: &[u8]) -> [u8; 8] {
 }
 
 /// Stores `value` as the object `name`, and returns the stored size.
-pub(crate) fn put_value(store: &dyn ObjectStore, name: &str, value: &impl Serialize) -> ArchiveResult<u64> {
+pub(crate) fn put_value(store: &dyn ObjectStore, name: &str, value: impl Serialize) -> ArchiveResult<u64> {
     let mut body = Vec::new();
-    append_value(&mut body, value);
+    append_value(&mut body, &value);
+    drop(value);
     let mut bytes =
         zstd::bulk::compress(&body, COMPRESSION_LEVEL).expect("the buffer has the bound of the output");
+    drop(body);
     bytes.insert(0, FORMAT_VERSION);
     bytes.extend_from_slice(&compute_checksum(name, &bytes));
     let byte_count = bytes.len() as u64;

@@ -154,14 +154,14 @@ fn damaged_snapshot_is_replaced_by_an_earlier_one_whose_log_has_the_same_end() {
     let (generation, cursor) = (first.generation, build_cursor(5));
     let log =
         LogName { generation, previous_version: Version(1), cursor, last_time: 5 * DAY_MS, byte_count: 0 };
-    encoding::put_value(&store, &DIRECTORY.format_log(&log), &Vec::<u8>::new()).unwrap();
+    encoding::put_value(&store, &DIRECTORY.format_log(&log), Vec::<u8>::new()).unwrap();
     let plan_restore = || {
         let listing = store.read_listing();
         let plan = listing.plan_restore(&ArchiveProgress::default(), None).unwrap().unwrap();
         listing.find_intact_plan(&store, &KeySelection::All, plan)
     };
     assert!(matches!(plan_restore(), Err(ArchiveError::Damaged(_))));
-    encoding::put_value(&store, &DIRECTORY.format_snapshot(&first), &upload::Manifest::new()).unwrap();
+    encoding::put_value(&store, &DIRECTORY.format_snapshot(&first), upload::Manifest::new()).unwrap();
     let (plan, _) = plan_restore().unwrap();
     assert_eq!((plan.chain.snapshot, plan.get_end().version), (first, Version(5)));
 }

@@ -3,7 +3,7 @@
 use std::ops::RangeInclusive;
 
 use rushkv_replication::RetainedLog;
-use rushkv_store::{PageCursor, StoredProgress, read_stored_progress};
+use rushkv_store::{PageCursor, Reservation, StoredProgress, read_stored_progress};
 use rushkv_types::retention::{LogCursor, LogGap};
 use rushkv_types::storage::{Engine, SnapshotId, StorageResult};
 use rushkv_types::{ReplicaId, Slot, Version, WallTime};
@@ -19,19 +19,26 @@ pub(crate) type Manifest = Vec<RangeInclusive<Slot>>;
 
 /// Uploads about `max_bytes` from the start of `log` as one object. `get_max_time` returns a time that no clock had
 /// reached when a version was committed.
+/// Returns `None` if `reservation` is denied.
 pub fn upload_log(
     (store, engine): (&dyn ObjectStore, &dyn Engine),
     (directory, generation): (PartitionDirectory, Generation),
-    log: &RetainedLog,
+    (log, reservation): (RetainedLog, &Reservation),
     (max_bytes, get_max_time): (usize, impl Fn(Version) -> WallTime),
-) -> ArchiveResult<Result<LogName, LogGap>> {
+) -> ArchiveResult<Result<Option<LogName>, LogGap>> {
     let mut reader = rushkv_store::WriteReader::default();
     let start = match log.visit_entries(engine, &mut |entry, payload| {
-        reader.push_bounded(entry, payload, max_bytes, |_| true)
+        Ok(reservation.reserve_writes(reader.byte_count + payload.len())
+            && reader.push_bounded(entry, payload, max_bytes, |_| true)?)
     })? {
         Ok(start) => start,
         Err(gap) => return Ok(Err(gap)),
     };
+    if reservation.is_denied() {
+        return Ok(Ok(None));
+    }
+    // The request to the store can take long, and a checkpoint may trim these entries meanwhile.
+    drop(log);
     let last_entry = reader.last_entry.unwrap_or(start.entry);
     if let Some(start) = reader.seeding_time {
         // A page has the writes up to the time at which it was read. The next object may start with the end of the seeding.
@@ -49,8 +56,8 @@ pub fn upload_log(
         last_time: reader.writes.last().map_or(0, |write| write.time),
         byte_count: 0,
     };
-    let byte_count = put_value(store, &directory.format_log(&name), &reader.writes)?;
-    Ok(Ok(LogName { byte_count, ..name }))
+    let byte_count = put_value(store, &directory.format_log(&name), reader.writes)?;
+    Ok(Ok(Some(LogName { byte_count, ..name })))
 }
 
 /// The upload of one engine snapshot, page by page.
@@ -131,7 +138,7 @@ impl SnapshotUpload {
             let name = self.directory.format_page(self.name.get_page_name(self.manifest.len() as u64));
             // The pages of repeated attempts would keep a full store full. Pruning deletes those that remain.
             self.name.byte_count +=
-                put_value(store, &name, &page.mutations).inspect_err(|_| _ = self.delete_pages(store))?;
+                put_value(store, &name, page.mutations).inspect_err(|_| _ = self.delete_pages(store))?;
             self.manifest.push(page.slots);
         }
         if !self.pages.is_finished() {

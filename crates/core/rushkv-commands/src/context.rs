@@ -19,6 +19,9 @@ pub const MAX_REPLY_BYTES: usize = 64 << 20;
 /// The maximum encoded size of the mutations of one request.
 pub const MAX_MUTATION_BYTES: usize = 48 << 20;
 
+/// Smaller mutations are reserved only after their request has executed.
+const MIN_RESERVED_WRITE_BYTES: usize = 1 << 20;
+
 /// The inputs of an execution, other than the request and the data.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Environment {
@@ -159,11 +162,21 @@ impl<'a> Context<'a> {
         }
     }
 
-    /// Fails if the output of the request is over a limit. Every loop whose output is not bounded by the size
+    /// Fails if the output of the request is over a limit, or must wait for memory. Every loop whose output is not bounded by the size
     /// of the request calls it.
     #[inline]
     pub(crate) fn check_output_size(&self) -> Result {
-        check_output_size(&self.reply.buffer[self.reply_offset..], self.mutations)
+        check_output_size(&self.reply.buffer[self.reply_offset..], self.mutations)?;
+        self.reserve_mutations(0)
+    }
+
+    /// Fails if the mutations so far and `byte_count` further bytes must wait for memory.
+    #[inline]
+    pub(crate) fn reserve_mutations(&self, byte_count: usize) -> Result {
+        match self.mutations.as_bytes().len() + byte_count {
+            ..MIN_RESERVED_WRITE_BYTES => Ok(()),
+            byte_count => Ok(self.view.reserve_write(byte_count)?),
+        }
     }
 }
 

@@ -263,6 +263,10 @@ impl View for Overlay<'_> {
         self.base.get_memory_observer()
     }
 
+    fn reserve_write(&self, byte_count: usize) -> Result<(), Miss> {
+        self.base.reserve_write(byte_count)
+    }
+
     fn charge_work(&self, work_units: u64) -> Result<(), Miss> {
         self.base.charge_work(work_units)
     }

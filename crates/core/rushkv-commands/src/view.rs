@@ -221,6 +221,11 @@ pub trait View {
         None
     }
 
+    /// Reserves memory for mutations of `byte_count`. It fails like [`Self::charge_work`] if the request must wait for that.
+    fn reserve_write(&self, _byte_count: usize) -> Result<(), Miss> {
+        Ok(())
+    }
+
     /// Returns the limit that the memory of the server sets for the mutations of a request, with the reply that it records.
     fn get_max_write_bytes(&self) -> usize {
         usize::MAX

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use rushkv_commands::{ScriptEngine, SharedBuffer};
 use rushkv_replication::{CommittedEntries, EntryRange, Notification, Replicator};
-use rushkv_store::{PayloadSource, Store, StoreEvent, UnappliedEntries, apply_payloads};
+use rushkv_store::{JobMemory, PayloadSource, Store, StoreEvent, UnappliedEntries, apply_payloads};
 use rushkv_types::driver::{ConnectionId, Event, Host, JobOutput, Node};
 use rushkv_types::frame::{FrameKind, split_frame};
 use rushkv_types::storage::{Storage, StorageResult};
@@ -36,7 +36,7 @@ use crate::frontend::topology::Topology;
 use crate::pubsub::PubSub;
 use crate::retention::archiver::Archiver;
 use crate::retention::feed::Feeds;
-use crate::retention::transfer::Uploads;
+use crate::retention::transfer::{LogReads, Uploads};
 use crate::{HashMap, ServerCounters, ServerSettings, ServerStatistics, create_hash_map};
 
 /// The resolution of request timeouts. No sweep is scheduled while no request waits.
@@ -103,6 +103,7 @@ pub struct Server {
     pub(crate) exports: Exports,
     pub(crate) feeds: Feeds,
     pub(crate) uploads: Uploads,
+    pub(crate) log_reads: LogReads,
     pub(crate) unchecked_recoveries: UncheckedRecoveries,
     pub(crate) pubsub: PubSub,
     pub(crate) archiver: Archiver,
@@ -162,9 +163,13 @@ impl Server {
             exports: Exports::default(),
             feeds: Feeds::default(),
             uploads: Uploads::default(),
+            log_reads: LogReads::new(JobMemory::new(settings.store.get_transient_bytes())),
             unchecked_recoveries: UncheckedRecoveries::new(),
             pubsub: PubSub::new(),
-            archiver: Archiver::new(settings.archive.clone()),
+            archiver: Archiver::new(
+                settings.archive.clone(),
+                JobMemory::new(settings.store.get_transient_bytes()),
+            ),
             hot_keys: HotKeySampler::new(random.fork_stream()),
             forwarded_scans: ForwardedScans::new(random.fork_stream()),
             scan_cursors: ScanCursors::new(random.fork_stream()),

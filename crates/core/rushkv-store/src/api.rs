@@ -79,8 +79,8 @@ impl StoreSettings {
         self.max_inline_bytes.saturating_mul(4)
     }
 
-    /// Returns the budget for the loads of all requests on the event loop. The requests in jobs share an equal one.
-    pub(crate) fn get_transient_bytes(&self) -> usize {
+    /// Returns the budget for the loads of all requests on the event loop. Each [`crate::JobMemory`] has an equal one.
+    pub fn get_transient_bytes(&self) -> usize {
         (self.memory_bytes / 8).max(self.max_inline_bytes.saturating_mul(8))
     }
 }

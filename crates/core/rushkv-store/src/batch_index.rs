@@ -13,7 +13,7 @@ use crate::payload::Payload;
 const INDEX_KEY: Key<'static> = Key { keyspace: Keyspace::Hidden, name: b"b" };
 
 /// For each write, the size of its mutations, and its time minus that of its predecessor.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct BatchIndex {
     writes: Vec<(usize, u64)>,
     last_time: WallTime,

@@ -62,8 +62,9 @@ pub use api::{
 };
 pub use apply::apply_payloads;
 pub use export::ExportCursor;
-pub use export_details::export_details;
+pub use export_details::DetailsCursor;
 pub use fragments::FragmentJoiner;
+pub use job_memory::{JobMemory, Reservation};
 pub use log_export::export_log;
 pub use memory_engine::MemoryEngine;
 pub use pages::{Page, PageCursor, StoredProgress, WriteApplier, find_max_key_version, read_stored_progress};

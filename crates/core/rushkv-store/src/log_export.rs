@@ -60,7 +60,7 @@ pub(crate) fn read_log(
 }
 
 /// Returns the commands that repeat the net effect of the log `replica` on each key, and the number of those keys. A
-/// flush only omits the writes before it. [`crate::export_details`] has what commands cannot express.
+/// flush only omits the writes before it. [`crate::DetailsCursor`] has what commands cannot express.
 pub fn export_log(
     engine: &dyn Engine,
     replica: SupersededReplica,
@@ -122,7 +122,7 @@ mod tests {
     use super::*;
     use crate::fragments::encode_fragment;
     use crate::payload::{PartitionState, Payload};
-    use crate::{MemoryEngine, export_details};
+    use crate::{DetailsCursor, MemoryEngine};
 
     #[test]
     fn details_have_flushes_and_name_the_lost_versions() {
@@ -142,8 +142,10 @@ mod tests {
             last_entry: EntryId { epoch: Epoch::FIRST, version: Version(12) },
             is_unconfirmed: false,
         };
-        let details =
-            String::from_utf8(export_details(&engine, replica, engine.open_snapshot()).unwrap()).unwrap();
+        let details = String::from_utf8(
+            DetailsCursor::new(replica).read_lines(&engine, engine.open_snapshot(), 1).unwrap(),
+        )
+        .unwrap();
         let expected = [
             r#"{"partition":3,"version":5,"time_ms":0,"op":"flush"}"#,
             r#"{"op":"lost_versions","first_version":6,"last_version":9}"#,

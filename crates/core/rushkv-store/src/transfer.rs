@@ -72,6 +72,7 @@ pub fn read_transfer_page(
 }
 
 /// Merges consecutive log entries, of which the first starts a write, into one payload.
+#[derive(Clone)]
 pub struct LogBatch {
     /// The last entry that has ended or abandoned a write of the batch.
     pub last_entry: Option<EntryId>,
@@ -121,11 +122,9 @@ impl LogBatch {
 
     /// Returns the payload and its partition time.
     pub fn into_payload(self) -> (Vec<u8>, WallTime) {
-        let payload = Payload {
-            state: self.state,
-            clears_partition: self.clears_partition,
-            mutations: &self.index.prepend_to(&self.mutations),
-        };
+        let mutations = &self.index.prepend_to(&self.mutations);
+        drop(self.mutations);
+        let payload = Payload { state: self.state, clears_partition: self.clears_partition, mutations };
         (payload.encode_payload(), self.state.time)
     }
 }

@@ -106,6 +106,8 @@ pub(crate) struct CacheView<'a> {
     remaining_work: Cell<u64>,
     /// The size of the values that have been returned.
     value_bytes: Cell<usize>,
+    /// The size that large mutations have reached. A job that repeats the attempt reserves it before it starts.
+    pub write_bytes: Cell<usize>,
     /// Set once the request has loaded too much.
     pub load_error: Option<&'a LimitError>,
     /// The memory and the cancellation flag of a request in a job.
@@ -133,6 +135,7 @@ impl<'a> CacheView<'a> {
             limits,
             remaining_work,
             value_bytes: Cell::new(0),
+            write_bytes: Cell::new(0),
             load_error: None,
             reservation: None,
             direct_loads: None,
@@ -398,6 +401,12 @@ impl View for CacheView<'_> {
         Some(Box::new(move |script_bytes| {
             reservation.upgrade().inspect(|reservation| reservation.record_usage(0, script_bytes));
         }))
+    }
+
+    fn reserve_write(&self, byte_count: usize) -> Result<(), Miss> {
+        self.reservation.inspect(|reservation| _ = reservation.reserve_writes(byte_count));
+        self.write_bytes.set(byte_count);
+        self.charge_work(if byte_count > self.limits.value_bytes { u64::MAX } else { 0 })
     }
 
     fn get_max_write_bytes(&self) -> usize {

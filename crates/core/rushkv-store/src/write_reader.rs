@@ -13,6 +13,9 @@ use crate::fragments::FragmentJoiner;
 use crate::payload::{Mode, Payload, iter_entry_mutations};
 use crate::store::CONTROL_KEY;
 
+/// The mutations of a larger write get their own buffer, which is sized once and not copied.
+const MAX_COPIED_BYTES: usize = 1 << 20;
+
 /// Returns the number of writes in `entry` besides its last. See [`rushkv_commands::BatchVersions::Consecutive`].
 pub fn count_write_separators(entry: &[u8]) -> usize {
     iter_entry_mutations(entry)
@@ -101,6 +104,9 @@ impl WriteReader {
         }
         visit_writes(payload, |payload| {
             let (first_index, mut separator_count) = (self.writes.len(), 0);
+            if payload.mutations.len() > MAX_COPIED_BYTES {
+                self.mutations = MutationBuffer::with_capacity(payload.mutations.len());
+            }
             for mutation in payload.iter_mutations() {
                 let mutation = mutation?;
                 if mutation.key.keyspace == Keyspace::User && is_selected(mutation.key.name) {
@@ -119,7 +125,10 @@ impl WriteReader {
 
     fn finish_write(&mut self, version: Version, &Payload { state, clears_partition, .. }: &Payload<'_>) {
         if clears_partition || !self.mutations.is_empty() {
-            let mutations = self.mutations.as_bytes().to_vec().into();
+            let mutations = match self.mutations.as_bytes() {
+                bytes if bytes.len() <= MAX_COPIED_BYTES => bytes.to_vec().into(),
+                _ => self.mutations.take_bytes().into(),
+            };
             self.writes.push(FeedWrite { version, time: state.time, clears_partition, mutations });
             self.mutations.clear();
         }

@@ -377,6 +377,7 @@ pub(super) fn copy_padded_value(
     })?;
     // The view counts neither the padding nor a value that an earlier command of the request has written.
     let length = header.map_or(0, |header| header.value.len()).max(min_length);
+    context.reserve_mutations(length)?;
     charge_string_work(context, length)?;
     let mut value = header.map_or(Vec::new(), |header| header.value.to_vec());
     value.resize(length, 0);

@@ -20,6 +20,8 @@ use crate::error::{CORRUPT_DATA, Result};
 /// An attempt without a result updates the time at which its consumer was seen only after this long, so that polls
 /// are not logged.
 const SEEN_TIME_RESOLUTION_MS: u64 = 50;
+/// The number of changed entries that [`Group::limit_changed_entries`] permits. Each takes twice the memory of its mutations.
+const MAX_CHANGED_ENTRIES: usize = if cfg!(test) { 2 } else { 1024 };
 
 /// A value before the command and now. `None` means absent.
 #[derive(Clone, Copy)]
@@ -211,10 +213,16 @@ impl<'a> Group<'a> {
     }
 
     /// Deletes the consumer `name` with its pending entries, and returns their number.
-    pub(crate) fn delete_consumer(&mut self, stream: &Stream<'a>, name: &'a [u8]) -> Result<u64> {
+    pub(crate) fn delete_consumer(
+        &mut self,
+        context: &mut Context<'_>,
+        stream: &mut Stream<'a>,
+        name: &'a [u8],
+    ) -> Result<u64> {
         let pending_count = self.load_consumer(stream, name)?.map_or(0, |consumer| consumer.pending_count);
         for (id, _) in self.read_consumer_entries(stream, name, super::ALL_IDS, pending_count)? {
             self.set_pending_entry(stream, id, None)?;
+            self.limit_changed_entries(context, stream)?;
         }
         *self.load_consumer(stream, name)? = None;
         Ok(pending_count)
@@ -233,9 +241,21 @@ impl<'a> Group<'a> {
         stream.delete_element(context, &join_name(GROUP_PREFIX, self.name))
     }
 
-    /// Writes the changed elements. The caller saves the header of `stream`.
-    pub(crate) fn save_changes(mut self, context: &mut Context<'_>, stream: &mut Stream<'a>) -> Result {
-        for (&id, &Versions { stored, current }) in &self.changed_entries {
+    /// Writes the changed entries if they are many, which applies the limits of a write. The command must not use them again.
+    #[inline]
+    pub(crate) fn limit_changed_entries(
+        &mut self,
+        context: &mut Context<'_>,
+        stream: &mut Stream<'a>,
+    ) -> Result {
+        match self.changed_entries.len() < MAX_CHANGED_ENTRIES {
+            true => Ok(()),
+            false => self.save_entries(context, stream),
+        }
+    }
+
+    fn save_entries(&mut self, context: &mut Context<'_>, stream: &mut Stream<'a>) -> Result {
+        for (id, Versions { stored, current }) in std::mem::take(&mut self.changed_entries) {
             let element = self.build_pending_element(id);
             match current {
                 Some(entry) => {
@@ -252,6 +272,12 @@ impl<'a> Group<'a> {
                 stream.put_element(context, &self.build_index_element(consumer, id), &[], true)?;
             }
         }
+        Ok(())
+    }
+
+    /// Writes the changed elements. The caller saves the header of `stream`.
+    pub(crate) fn save_changes(mut self, context: &mut Context<'_>, stream: &mut Stream<'a>) -> Result {
+        self.save_entries(context, stream)?;
         for (name, &Versions { stored, current }) in &self.consumers {
             let element = self.build_consumer_element(name);
             match current {

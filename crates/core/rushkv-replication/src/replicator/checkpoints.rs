@@ -2,10 +2,7 @@
 
 use rushkv_log::LogPosition;
 use rushkv_types::driver::{Host, JobLane};
-use rushkv_types::storage::{
-    SnapshotId, SpaceLevel, StorageError, StorageResult, TOMBSTONE_BUDGET_BYTES, compute_tombstone_budget,
-    get_replica_range,
-};
+use rushkv_types::storage::{SnapshotId, StorageError, StorageResult, get_replica_range};
 use rushkv_types::{Duration, JobProgress, Version};
 
 use crate::clock::RunTime;
@@ -97,10 +94,7 @@ impl Replicator {
         let (store, first_intact_incarnation) = (context.member.store, state.first_intact_incarnation);
         let store_record =
             StoreRecord { store, cluster: state.cluster, log_position, first_intact_incarnation };
-        let tombstone_budget_bytes = match state.disk_space.level {
-            SpaceLevel::Full => 0,
-            _ => compute_tombstone_budget(state.disk_space.free_bytes).max(TOMBSTONE_BUDGET_BYTES),
-        };
+        let tombstone_budget_bytes = state.update_tombstone_budget();
         Box::new(Checkpoint {
             store_record,
             versions: state.versions,

@@ -78,7 +78,7 @@ pub(crate) struct Checkpoint {
     pub retention: Option<RetentionUpdate>,
     pub superseded: Vec<SupersededUpdate>,
     pub retired: Vec<ReplicaId>,
-    /// See [`PartWriter::tombstone_budget_bytes`]. It is 0 on a full disk.
+    /// See [`PartWriter::tombstone_budget_bytes`]. It is 0 after the disk has lacked space for this checkpoint.
     pub tombstone_budget_bytes: usize,
 }
 

@@ -12,7 +12,7 @@ use crate::ReplicationSettings;
 use crate::clock::RunTime;
 use rushkv_log::{BatchNumber, LogPosition};
 use rushkv_types::extension::Extensions;
-use rushkv_types::storage::{DiskSpace, SpaceLevel};
+use rushkv_types::storage::{DiskSpace, SpaceLevel, TOMBSTONE_BUDGET_BYTES, compute_tombstone_budget};
 use rushkv_types::superseded::SupersededReplica;
 use rushkv_types::{ClusterId, ClusterVersions, Duration, FeatureVersion, ReplicaId};
 
@@ -92,6 +92,8 @@ pub(crate) struct CheckpointState {
     pub is_out_of_space: bool,
     pub disk_space: DiskSpace,
     pub log_space: LogSpace,
+    /// The most free bytes at a checkpoint since the disk has become full.
+    pub max_free_bytes: u64,
     /// A stored position before which the log has not been trimmed yet.
     pub stored_position: Option<LogPosition>,
     pub retired: Vec<ReplicaId>,
@@ -161,6 +163,18 @@ impl CheckpointState {
         self.disk_space.level == SpaceLevel::Full
     }
 
+    /// Returns the tombstone budget of the next checkpoint. On a full disk, compactions keep half of the working space, however
+    /// many checkpoints precede them.
+    pub fn update_tombstone_budget(&mut self) -> usize {
+        if !self.is_disk_full() {
+            self.max_free_bytes = 0;
+            return compute_tombstone_budget(self.disk_space.free_bytes).max(TOMBSTONE_BUDGET_BYTES);
+        }
+        let free_bytes = self.disk_space.free_bytes.unwrap_or(0);
+        self.max_free_bytes = self.max_free_bytes.max(free_bytes);
+        compute_tombstone_budget(Some((2 * free_bytes).saturating_sub(self.max_free_bytes)))
+    }
+
     pub fn has_reached_age(&self, now: RunTime, limit: Duration) -> bool {
         now - self.captured_at >= limit * (100 - self.jitter_percent) / 100
     }
@@ -192,4 +206,20 @@ fn compute_withheld_bytes(byte_count: u64, elapsed: Duration, expected_duration:
         false => (expected, 3 * (2 * elapsed - expected)),
     };
     (u128::from(byte_count) * numerator).checked_div(denominator).unwrap_or(0) as u64
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn tombstones_take_at_most_half_of_the_working_space() {
+        let (mut state, mut free_bytes) = (CheckpointState::default(), 64 << 20);
+        for _ in 0..1_000 {
+            state.disk_space =
+                DiskSpace { level: SpaceLevel::Full, free_bytes: Some(free_bytes), ..DiskSpace::default() };
+            free_bytes -= state.update_tombstone_budget() as u64;
+        }
+        assert_eq!(free_bytes >> 20, 32);
+    }
 }

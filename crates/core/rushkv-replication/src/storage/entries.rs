@@ -14,6 +14,8 @@ use rushkv_types::{EntryId, Epoch, Version, prefetch_tail};
 /// Leaves room for every increment of a version.
 pub(crate) const MAX_VERSION: Version = Version(u64::MAX / 2);
 const MAX_BLOCK_BYTES: usize = 64 << 10;
+/// A payload of this size gets a block that it fills. Equal ones could otherwise leave half of each block unused.
+const MIN_UNSHARED_BYTES: usize = MAX_BLOCK_BYTES / 8;
 /// Covers the payload of a typical write.
 const PREFETCHED_PAYLOAD_BYTES: usize = 256;
 
@@ -211,7 +213,10 @@ impl EntryLog {
         self.close_block();
         // A block never grows, since that would copy it. Its size follows the partition's write rate.
         let previous_bytes = self.blocks.back().map_or(0, |block| block.bytes.len());
-        let capacity = (2 * previous_bytes).min(MAX_BLOCK_BYTES).max(payload.len());
+        let capacity = match payload.len() {
+            ..MIN_UNSHARED_BYTES => (2 * previous_bytes).min(MAX_BLOCK_BYTES).max(payload.len()),
+            byte_count => byte_count,
+        };
         let block = self.open_block.insert(Block {
             epoch: self.last.epoch,
             first_version: self.last.version,

@@ -5,7 +5,7 @@
 //! | `VERSION partition` | The commit version, read under the lease |
 //! | `OPEN partition min_version` | `[id, version]` of an engine snapshot, or `TRYAGAIN` until a checkpoint covers `min_version` |
 //! | `OPEN-SUPERSEDED store replica` | Like `OPEN`, for a superseded replica of this server |
-//! | `OPEN-DETAILS store replica` | Like `OPEN-SUPERSEDED`, for the JSON lines of [`export_details`] |
+//! | `OPEN-DETAILS store replica` | Like `OPEN-SUPERSEDED`, for the JSON lines of [`DetailsCursor`] |
 //! | `DISCARD-SUPERSEDED store replica` | 1 until a checkpoint has deleted that replica, and then 0 |
 //! | `READ id chunk_index` | `[commands, CRC32C, key count so far, is_last]` |
 //! | `TOUCH id` | 1 after restarting the export's idle timeout, or 0 if it is not open |
@@ -16,7 +16,7 @@
 use std::collections::BTreeMap;
 
 use rushkv_resp::{Protocol, ReplyWriter};
-use rushkv_store::{ExportCursor, export_details, export_log};
+use rushkv_store::{DetailsCursor, ExportCursor, export_log};
 use rushkv_types::driver::{Host, JobLane};
 use rushkv_types::storage::{Engine, SnapshotId, Storage, StorageError, StorageResult};
 use rushkv_types::superseded::SupersededReplica;
@@ -55,13 +55,24 @@ pub(crate) struct Export {
 enum ExportSource {
     Data(ExportCursor),
     UnreadLog(SupersededReplica),
-    UnreadDetails(SupersededReplica),
-    /// The commands of a log or the lines of details, and the length of those that have been sent.
+    /// The lines that the cursor has returned last, and the length of those that have been sent.
+    Details {
+        cursor: DetailsCursor,
+        lines: Vec<u8>,
+        offset: usize,
+    },
+    /// The commands of a log, and the length of those that have been sent.
     Log {
         commands: Vec<u8>,
         offset: usize,
         key_count: u64,
     },
+}
+
+/// Returns the chunk of `bytes` at `offset`, and advances that.
+fn take_chunk(bytes: &[u8], offset: &mut usize) -> Vec<u8> {
+    let start = std::mem::replace(offset, bytes.len().min(*offset + CHUNK_BYTES));
+    bytes[start..*offset].to_vec()
 }
 
 impl ExportSource {
@@ -73,25 +84,20 @@ impl ExportSource {
                 *self = Self::Log { commands, offset: 0, key_count };
                 self.read_chunk(engine, snapshot)
             }
-            Self::UnreadDetails(replica) => {
-                *self = Self::Log {
-                    commands: export_details(engine, *replica, snapshot)?,
-                    offset: 0,
-                    key_count: 0,
-                };
-                self.read_chunk(engine, snapshot)
+            Self::Details { cursor, lines, offset } => {
+                if *offset == lines.len() {
+                    (*lines, *offset) = (cursor.read_lines(engine, snapshot, CHUNK_BYTES / 2)?, 0);
+                }
+                Ok(take_chunk(lines, offset))
             }
-            Self::Log { commands, offset, .. } => {
-                let start = std::mem::replace(offset, commands.len().min(*offset + CHUNK_BYTES));
-                Ok(commands[start..*offset].to_vec())
-            }
+            Self::Log { commands, offset, .. } => Ok(take_chunk(commands, offset)),
         }
     }
 
     fn get_key_count(&self) -> u64 {
         match self {
             Self::Data(cursor) => cursor.get_key_count(),
-            Self::UnreadLog(_) | Self::UnreadDetails(_) => 0,
+            Self::UnreadLog(_) | Self::Details { .. } => 0,
             Self::Log { key_count, .. } => *key_count,
         }
     }
@@ -99,7 +105,8 @@ impl ExportSource {
     fn is_finished(&self) -> bool {
         match self {
             Self::Data(cursor) => cursor.is_finished(),
-            Self::UnreadLog(_) | Self::UnreadDetails(_) => false,
+            Self::UnreadLog(_) => false,
+            Self::Details { cursor, lines, offset } => cursor.is_finished() && *offset == lines.len(),
             Self::Log { commands, offset, .. } => *offset == commands.len(),
         }
     }
@@ -360,7 +367,11 @@ impl Server {
                     return self.send_error(host, origin, describe_missing_replica(replica.id));
                 }
                 let source = match replica.log_start {
-                    _ if is_details => ExportSource::UnreadDetails(replica),
+                    _ if is_details => ExportSource::Details {
+                        cursor: DetailsCursor::new(replica),
+                        lines: Vec::new(),
+                        offset: 0,
+                    },
                     Some(_) => ExportSource::UnreadLog(replica),
                     None => {
                         let mut cursor = ExportCursor::new(replica.id, snapshot);

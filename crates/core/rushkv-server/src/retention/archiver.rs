@@ -6,7 +6,7 @@
 //! A *check* verifies against a listing that the store still has the chain of a partition. Otherwise the primary starts over as after
 //! a promotion: it continues what is intact from its retained log, or takes a new snapshot.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use rushkv_archive::{
@@ -15,7 +15,7 @@ use rushkv_archive::{
     upload_log,
 };
 use rushkv_replication::{Arrival, LogProgress, Replicator};
-use rushkv_store::{Mode, Store, StoredProgress};
+use rushkv_store::{JobMemory, Mode, Reservation, Store, StoredProgress};
 use rushkv_types::driver::{Host, JobLane};
 use rushkv_types::retention::{ArchivePolicy, LogCursor, LogGap};
 use rushkv_types::storage::{Engine, SnapshotId, StorageError, StorageResult};
@@ -38,6 +38,12 @@ pub(crate) struct Archiver {
     next_partition: PartitionId,
     /// The jobs of rounds.
     job_count: usize,
+    /// The memory of the uploads of logs. It is not that of requests, because the store can block an upload for long.
+    memory: JobMemory,
+    /// The partitions whose uploads wait for the overdraft of `memory`. They keep [`PartitionArchive::has_job`].
+    memory_queue: VecDeque<Owner>,
+    /// An upload has failed, and none of `progress` has succeeded since. The overdraft is withheld until then.
+    is_store_failing: bool,
     /// The snapshots that wait until the log has been uploaded through their cursor. A successor continues the log from the latest
     /// snapshot, so an earlier upload would leave a gap before it.
     early_snapshots: Vec<(Owner, Box<SnapshotUpload>)>,
@@ -119,7 +125,7 @@ enum Outcome {
     Listed(Owner, ArchiveResult<PartitionListing>),
     ExclusionUploaded(Owner, ArchiveResult<ExclusionUpdate>),
     /// Has the exclusions that were written before the log object.
-    LogUploaded(Owner, ExclusionUpdate, ArchiveResult<Result<LogName, LogGap>>),
+    LogUploaded(Owner, ExclusionUpdate, ArchiveResult<Result<Option<LogName>, LogGap>>, Reservation),
     SnapshotOpened(Owner, ReplicaId, StorageResult<(SnapshotId, StoredProgress)>),
     PageUploaded(Owner, Box<SnapshotUpload>, ArchiveResult<(usize, Option<SnapshotName>)>),
     SnapshotClosed,
@@ -221,6 +227,7 @@ impl PartitionArchive {
         store: Arc<dyn ObjectStore>,
         owner: Owner,
         (generation, cursor): (Generation, LogCursor),
+        reservation: Reservation,
     ) {
         let directory = scope.get_directory(owner.partition);
         let log = scope.replicator.open_retained_log(owner.partition, Some(cursor));
@@ -230,9 +237,10 @@ impl PartitionArchive {
         let (update, limits) = (self.write_times.start_update(), (tuning::OBJECT_BYTES, get_max_time));
         scope.submit_job(JobLane::Archive, move |engine| {
             let result = update.write_objects(&*store, directory);
-            let result =
-                result.and_then(|()| upload_log((&*store, engine), (directory, generation), &log, limits));
-            Outcome::LogUploaded(owner, update, result)
+            let result = result.and_then(|()| {
+                upload_log((&*store, engine), (directory, generation), (log, &reservation), limits)
+            });
+            Outcome::LogUploaded(owner, update, result, reservation)
         });
     }
 
@@ -243,7 +251,7 @@ impl PartitionArchive {
 }
 
 impl Archiver {
-    pub fn new(store: Option<Arc<dyn ObjectStore>>) -> Self {
+    pub fn new(store: Option<Arc<dyn ObjectStore>>, memory: JobMemory) -> Self {
         Self {
             store,
             policy: None,
@@ -252,6 +260,9 @@ impl Archiver {
             next_tick_at: Instant::NEVER,
             next_partition: PartitionId::FIRST,
             job_count: 0,
+            memory,
+            memory_queue: VecDeque::new(),
+            is_store_failing: false,
             early_snapshots: Vec::new(),
             idle_snapshots: Vec::new(),
             snapshot_count: 0,
@@ -371,6 +382,7 @@ impl Archiver {
             );
         };
         self.sample_logs(scope);
+        self.assign_overdraft(scope, &store, interval);
         let (earlier, later) =
             (self.partitions.range(..self.next_partition), self.partitions.range(self.next_partition..));
         let is_due = |archive: &PartitionArchive| !archive.has_job && scope.now >= archive.next_attempt_at;
@@ -384,7 +396,7 @@ impl Archiver {
                 self.next_partition = partition;
                 break;
             }
-            self.advance_round(scope, &store, partition, interval);
+            self.advance_round(scope, &store, partition, interval, None);
         }
         self.advance_snapshots(scope, &store, policy);
         self.start_check(scope, &store, policy);
@@ -395,6 +407,22 @@ impl Archiver {
         {
             self.upload_progress(scope, store, policy);
         }
+    }
+
+    /// Repeats the first upload that has lacked memory, if the overdraft is free.
+    fn assign_overdraft(&mut self, scope: &mut Scope<'_>, store: &Arc<dyn ObjectStore>, interval: Duration) {
+        while self.job_count < tuning::MAX_JOB_COUNT
+            && !self.is_store_failing
+            && let Some(&owner) = self.memory_queue.front()
+            && let Some(reservation) = self.memory.reserve_overdraft(false)
+        {
+            self.memory_queue.pop_front();
+            if let Some(archive) = self.find_archive(owner) {
+                archive.has_job = false;
+                self.advance_round(scope, store, owner.partition, interval, Some(reservation));
+            }
+        }
+        self.memory.set_overdraft_offered(self.memory_queue.is_empty() && !self.is_store_failing);
     }
 
     /// Examines what the partitions have logged since the last tick.
@@ -506,6 +534,7 @@ impl Archiver {
         store: &Arc<dyn ObjectStore>,
         partition: PartitionId,
         interval: Duration,
+        overdraft: Option<Reservation>,
     ) {
         let archive = self.partitions.get_mut(&partition).expect("the partition is promoted");
         let (owner, directory, store) = (
@@ -556,7 +585,8 @@ impl Archiver {
             }
             _ if cursor.entry.version < target_version => {
                 (archive.has_job, self.job_count) = (true, self.job_count + 1);
-                archive.submit_log_upload(scope, store, owner, (generation, cursor));
+                let reservation = overdraft.unwrap_or_else(|| self.memory.create_reservation(false));
+                archive.submit_log_upload(scope, store, owner, (generation, cursor), reservation);
             }
             _ => {
                 archive.write_times.record_mark(round.time);
@@ -748,6 +778,10 @@ impl Archiver {
         result: ArchiveResult<T>,
     ) -> Option<(&mut PartitionArchive, T)> {
         self.job_count -= 1;
+        if result.is_err() {
+            // The upload of the progress tests the store.
+            (self.is_store_failing, self.has_new_progress) = (true, true);
+        }
         let result = result.inspect_err(|error| self.report_error(scope, error));
         let archive = self.find_archive(owner)?;
         archive.has_job = false;
@@ -775,13 +809,18 @@ impl Archiver {
                     self.finish_exclusion_update(scope, owner, &update);
                 }
             }
-            Outcome::LogUploaded(owner, update, result) => {
+            Outcome::LogUploaded(owner, update, result, _reservation) => {
                 match self.finish_round_job(scope, owner, result) {
-                    Some((PartitionArchive { upload: Some(upload), .. }, Ok(name))) => {
+                    Some((PartitionArchive { upload: Some(upload), .. }, Ok(Some(name)))) => {
                         upload.cursor = name.cursor;
                         (upload.log_bytes, upload.log_count) =
                             (upload.log_bytes + name.byte_count, upload.log_count + 1);
                         self.finish_exclusion_update(scope, owner, &update);
+                    }
+                    Some((archive, Ok(None))) => {
+                        scope.host.count_event("server_archive_waits_for_memory");
+                        archive.has_job = true;
+                        self.memory_queue.push_back(owner);
                     }
                     Some((_, Err(gap))) => self.handle_gap(scope, owner.partition, &gap),
                     _ => {}
@@ -804,6 +843,7 @@ impl Archiver {
                 }
             }
             Outcome::ProgressUploaded(started_at, result) => {
+                self.is_store_failing = result.is_err();
                 let interval_ms = self.policy.map_or(0, |policy| policy.interval_ms);
                 self.next_progress_at =
                     scope.now + Duration::from_millis(interval_ms / tuning::PROGRESS_UPLOADS_PER_ROUND);

@@ -2,12 +2,12 @@
 //!
 //! The server only compares and stores records. `rushkv-standby` decides what they say.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
 use rushkv_commands::{Command, MAX_MUTATION_BYTES};
 use rushkv_replication::LogProgress;
 use rushkv_resp::{Protocol, ReplyWriter, encode_request};
-use rushkv_store::{Call, LogBatch, Mode, Outcome, read_transfer_page};
+use rushkv_store::{Call, JobMemory, LogBatch, Mode, Outcome, Reservation, read_transfer_page};
 use rushkv_types::driver::{Host, JobLane};
 use rushkv_types::retention::{LogCursor, LogGap};
 use rushkv_types::standby::{
@@ -85,6 +85,34 @@ pub(crate) struct TransferCompletion {
     partition: PartitionId,
     primary_epoch: Epoch,
     reply: StorageResult<Vec<u8>>,
+    /// The request and the memory of a job that has read the log. If that is denied, `reply` is incomplete.
+    log_read: Option<(LogRead, Reservation)>,
+}
+
+/// A request to read the log after `cursor`, up to the cursor of `status`.
+struct LogRead {
+    origin: Origin,
+    partition: PartitionId,
+    primary_epoch: Epoch,
+    received_at: Instant,
+    status: TransferStatus,
+    cursor: LogCursor,
+    size: ReadSize,
+    /// It is empty, and has the state at the cursor of `status`.
+    batch: LogBatch,
+}
+
+/// The memory of the jobs that read the log. Each copies a whole write, even if it returns only a part.
+pub(crate) struct LogReads {
+    memory: JobMemory,
+    /// The reads that wait for the overdraft of `memory`.
+    queue: VecDeque<LogRead>,
+}
+
+impl LogReads {
+    pub(crate) fn new(memory: JobMemory) -> Self {
+        Self { memory, queue: VecDeque::new() }
+    }
 }
 
 /// The limits of a read.
@@ -126,6 +154,14 @@ fn convert_batch(batch: LogBatch, start: LogCursor) -> TransferData {
     let cursor = LogCursor { entry: batch.last_entry.unwrap_or(start.entry), ..start };
     let (payload, time) = batch.into_payload();
     TransferData::Log(payload.into(), ReplicaPosition { cursor, time })
+}
+
+fn submit_transfer_job(
+    host: &mut dyn Host,
+    lane: JobLane,
+    job: impl FnOnce(&dyn Engine) -> TransferCompletion + Send + 'static,
+) {
+    host.submit_job(lane, Box::new(move |storage| Box::new(job(storage.engine))));
 }
 
 impl Server {
@@ -255,7 +291,7 @@ impl Server {
                 create_size(max_bytes),
             ),
             TransferRequest::ReadLog { cursor, max_bytes } => {
-                self.read_log(host, &request.header, status, cursor, create_size(max_bytes))
+                self.start_log_read(host, &request.header, status, cursor, create_size(max_bytes))
             }
             TransferRequest::Upload { id, offset, bytes }
                 if let Err(cause) =
@@ -413,33 +449,42 @@ impl Server {
                 TransferData::None
             }
             _ => {
-                return self.submit_transfer_job(
-                    host,
-                    header,
-                    JobLane::Bulk,
-                    (status, size),
-                    move |engine| {
-                        let (payload, next_key) =
-                            read_transfer_page(engine, replica.replica, &next_key, size.max_bytes)?;
-                        Ok(TransferData::Page(payload.into(), next_key.map(Into::into)))
-                    },
-                );
+                let (origin, primary_epoch) = (header.origin, self.get_primary_epoch(partition));
+                // The few workers of this lane bound the memory of pages.
+                return submit_transfer_job(host, JobLane::Bulk, move |engine| {
+                    let page = read_transfer_page(engine, replica.replica, &next_key, size.max_bytes);
+                    let reply = page.map(|(payload, next_key)| {
+                        size.encode_reply(
+                            status,
+                            TransferData::Page(payload.into(), next_key.map(Into::into)),
+                        )
+                    });
+                    TransferCompletion { origin, partition, primary_epoch, reply, log_read: None }
+                });
             }
         };
         self.send_reply(host, header.origin, Version::NONE, &encode_reply(status, data));
     }
 
-    fn read_log(
+    fn start_log_read(
         &mut self,
         host: &mut dyn Host,
-        header: &RequestHeader,
+        &RequestHeader { origin, partition, .. }: &RequestHeader,
         status: TransferStatus,
         cursor: LogCursor,
         size: ReadSize,
     ) {
-        let partition = header.partition;
-        let mut batch = self.store.create_log_batch(partition, size.max_bytes);
-        let start = LogCursor { point: status.cursor.point, ..cursor };
+        let (primary_epoch, batch) =
+            (self.get_primary_epoch(partition), self.store.create_log_batch(partition, size.max_bytes));
+        let received_at = self.now;
+        let read = LogRead { origin, partition, primary_epoch, received_at, status, cursor, size, batch };
+        self.read_log(host, read, None);
+    }
+
+    fn read_log(&mut self, host: &mut dyn Host, read: LogRead, overdraft: Option<Reservation>) {
+        let LogRead { origin, partition, primary_epoch, cursor, size, .. } = read;
+        let mut batch = read.batch.clone();
+        let start = LogCursor { point: read.status.cursor.point, ..cursor };
         let data = match self.replicator.locate_cursor(partition, cursor) {
             // The primary was confirmed after the request, so no successor has produced the cursor.
             LogProgress::Ahead | LogProgress::Diverged => TransferData::Gap(LogGap::Diverged),
@@ -449,6 +494,7 @@ impl Server {
             LogProgress::UpToDate | LogProgress::Recent(..=MAX_INLINE_BYTES) => {
                 let entries = self.replicator.iter_recent_entries(partition, cursor);
                 let end = entries
+                    .take_while(|(entry, _)| entry.version <= read.status.cursor.entry.version)
                     .map(|(entry, payload)| batch.push_entry(entry, payload))
                     .find(|result| *result != Ok(true));
                 if let Some(Err(error)) = end {
@@ -459,49 +505,72 @@ impl Server {
             LogProgress::Recent(_) | LogProgress::Stored => {
                 let log = self.replicator.open_retained_log(partition, Some(cursor));
                 let log = log.and_then(Result::ok).expect("the cursor belongs to this log");
-                return self.submit_transfer_job(
-                    host,
-                    header,
-                    JobLane::Script,
-                    (status, size),
-                    move |engine| {
-                        let result = log.visit_entries(engine, &mut |entry, payload| {
-                            Ok(size.max_bytes > 0 && batch.push_entry(entry, payload)?)
-                        })?;
-                        Ok(result.map_or_else(TransferData::Gap, |start| convert_batch(batch, start)))
-                    },
-                );
+                let reservation =
+                    overdraft.unwrap_or_else(|| self.log_reads.memory.create_reservation(false));
+                return submit_transfer_job(host, JobLane::Script, move |engine| {
+                    let mut byte_count = 0;
+                    let result = log.visit_entries(engine, &mut |entry, payload| {
+                        byte_count += payload.len();
+                        Ok(size.max_bytes > 0
+                            && entry.version <= read.status.cursor.entry.version
+                            && reservation.reserve_writes(byte_count)
+                            && batch.push_entry(entry, payload)?)
+                    });
+                    let reply = result.map(|result| {
+                        let data = result.map_or_else(TransferData::Gap, |start| convert_batch(batch, start));
+                        size.encode_reply(read.status.clone(), data)
+                    });
+                    TransferCompletion {
+                        origin,
+                        partition,
+                        primary_epoch,
+                        reply,
+                        log_read: Some((read, reservation)),
+                    }
+                });
             }
         };
-        self.send_reply(host, header.origin, Version::NONE, &size.encode_reply(status, data));
+        self.send_reply(host, origin, Version::NONE, &size.encode_reply(read.status, data));
     }
 
-    fn submit_transfer_job(
-        &mut self,
-        host: &mut dyn Host,
-        &RequestHeader { origin, partition, .. }: &RequestHeader,
-        lane: JobLane,
-        (status, size): (TransferStatus, ReadSize),
-        read_data: impl FnOnce(&dyn Engine) -> StorageResult<TransferData> + Send + 'static,
-    ) {
-        let primary_epoch = self.get_primary_epoch(partition);
-        let run_job = move |engine: &dyn Engine| {
-            let reply = read_data(engine).map(|data| size.encode_reply(status, data));
-            TransferCompletion { origin, partition, primary_epoch, reply }
-        };
-        host.submit_job(lane, Box::new(move |storage| Box::new(run_job(storage.engine))));
+    /// Returns whether `partition` has been promoted since `primary_epoch`. Otherwise a job may have read a replica that was
+    /// being deleted.
+    fn has_same_promotion(&self, partition: PartitionId, primary_epoch: Epoch) -> bool {
+        self.promoted_partitions.contains(&partition) && self.get_primary_epoch(partition) == primary_epoch
     }
 
     pub(crate) fn handle_transfer_completion(&mut self, host: &mut dyn Host, completion: TransferCompletion) {
-        let TransferCompletion { origin, partition, primary_epoch, reply } = completion;
-        // After a demotion, the job may have read a replica that was being deleted.
-        let is_current = self.promoted_partitions.contains(&partition)
-            && self.get_primary_epoch(partition) == primary_epoch;
-        match reply {
-            Ok(reply) if is_current => self.send_large_reply(host, origin, Version::NONE, reply),
-            Ok(_) => self.refuse_request(host, origin, partition, "changed its primary"),
-            Err(error) => self.replicator.fail_store(error),
+        let TransferCompletion { origin, partition, primary_epoch, reply, log_read } = completion;
+        let denied_read = log_read.and_then(|(read, reservation)| reservation.is_denied().then_some(read));
+        match (reply, denied_read) {
+            (Err(error), _) => self.replicator.fail_store(error),
+            _ if !self.has_same_promotion(partition, primary_epoch) => {
+                self.refuse_request(host, origin, partition, "changed its primary")
+            }
+            (Ok(_), Some(read)) => {
+                host.count_event("server_transfer_waits_for_memory");
+                self.log_reads.queue.push_back(read)
+            }
+            (Ok(reply), None) => self.send_large_reply(host, origin, Version::NONE, reply),
         }
+        self.resume_log_reads(host);
+    }
+
+    /// Repeats the first read of the log that has lacked memory, if the overdraft is free.
+    fn resume_log_reads(&mut self, host: &mut dyn Host) {
+        while !self.log_reads.queue.is_empty()
+            && let Some(reservation) = self.log_reads.memory.reserve_overdraft(false)
+            && let Some(read) = self.log_reads.queue.pop_front()
+        {
+            if !self.has_same_promotion(read.partition, read.primary_epoch) {
+                self.refuse_request(host, read.origin, read.partition, "changed its primary");
+            } else if self.now - read.received_at >= self.settings.hold_timeout {
+                self.refuse_request(host, read.origin, read.partition, "is waiting for memory");
+            } else {
+                self.read_log(host, read, Some(reservation));
+            }
+        }
+        self.log_reads.memory.set_overdraft_offered(self.log_reads.queue.is_empty());
     }
 }
 

@@ -10,6 +10,7 @@ use rushkv_types::{Instant, JobProgress, PartitionId, Version};
 
 use super::fragmenting::FragmentedWrite;
 use super::loads::LoadJob;
+use super::memory_queue::Demand;
 use super::offload::RequestResult;
 use super::{Store, get_partition, get_partition_mut};
 use crate::cache::Cache;
@@ -209,7 +210,7 @@ impl Store {
         // Eviction may have found nothing while the job had the cache.
         self.eviction.paused_until = Instant::ZERO;
         let partition = get_partition_mut(&mut self.partitions, id);
-        let Some(execution) = execution else {
+        let Some(mut execution) = execution else {
             // A committed read that lacks memory falls back to the earlier execution, unless that needs a commit.
             let has_fallback = (partition.waiters[&ticket].execution.as_ref())
                 .is_some_and(|execution| !execution.is_uncommitted_read(partition.committed_version));
@@ -218,8 +219,16 @@ impl Store {
             }
             host.count_event("store_request_waits_for_memory");
             partition.waiters.remove(&ticket);
-            return self.memory_queue.push_ticket(id, ticket, allows_committed_read);
+            let demand = match (reservation.is_write, allows_committed_read) {
+                (true, _) => Demand::Write(None),
+                (false, true) => Demand::CommittedRead,
+                (false, false) => Demand::Read,
+            };
+            return self.memory_queue.push_ticket(id, ticket, demand);
         };
+        if execution.get_first_version(self.settings.fragment_count).is_some() {
+            execution.keep_reservation(reservation.clone());
+        }
         // Without the overdraft, the committed read that follows could be denied memory in every round.
         if allows_committed_read
             && execution.is_uncommitted_read(partition.committed_version)

@@ -41,8 +41,6 @@ use crate::{Call, Outcome, StoreEvent, StoreSettings, StoreStatistics, Ticket};
 
 /// The buffers keep at most this capacity after a large request.
 const MAX_BUFFER_BYTES: usize = 1 << 20;
-/// The number of requests that can run in jobs at once. Each is guaranteed its share of their budget.
-const MAX_JOB_COUNT: usize = 16;
 /// A request that still misses after this many loads without a wait lets other requests run.
 const MAX_IMMEDIATE_LOADS: u32 = 3;
 /// A transaction with more commands runs in a job, without an attempt on the event loop.
@@ -126,7 +124,7 @@ impl Store {
             loads: loads::LoadQueue::new(transient_bytes),
             submitted_reads: Vec::new(),
             queued_offloads: Vec::new(),
-            job_memory: JobMemory::new(transient_bytes, transient_bytes / MAX_JOB_COUNT),
+            job_memory: JobMemory::new(transient_bytes),
             memory_queue: memory_queue::MemoryQueue::default(),
             scan_cancellations: BTreeMap::new(),
             fragmented_writes: BTreeMap::new(),
@@ -183,7 +181,7 @@ impl Store {
                     return Outcome::WriteRefused;
                 }
                 if self.needs_committed_read(call, request, execution) {
-                    return self.start_request_job(call, request, new_seed, false);
+                    return self.start_request_job(call, request, new_seed, false, 0);
                 }
                 match self.take_execution(call, ticket) {
                     Some(execution) => return self.accept_execution(call, execution, reply),
@@ -192,7 +190,7 @@ impl Store {
             }
             let seed = waiter.and_then(|waiter| waiter.seed).unwrap_or(new_seed);
             if self.needs_job(call, request) {
-                return self.offload_request(call, request, seed);
+                return self.offload_request(call, request, seed, 0);
             }
             // A key that only a pending write's time has expired is deleted again, which makes the reply wait.
             let partition_time = partition.cache.state.time;
@@ -205,7 +203,7 @@ impl Store {
             let result =
                 rushkv_commands::execute_request(&view, request, &environment, reply, &mut self.mutations);
             if result.is_err() && (view.is_exhausted() || self.has_loaded_too_much(call)) {
-                return self.offload_request(call, request, seed);
+                return self.offload_request(call, request, seed, view.write_bytes.get());
             }
             let dependency = view.dependency.get();
             let Ok(outcome) = result else {
@@ -219,8 +217,7 @@ impl Store {
             };
             if self.mutations.as_bytes().len() > self.settings.max_inline_bytes {
                 reply.truncate(reply_length);
-                self.mutations = MutationBuffer::default();
-                return self.offload_request(call, request, seed);
+                return self.offload_request(call, request, seed, self.mutations.as_bytes().len());
             }
             (self.reply_version, self.publications) = (outcome.version, self.mutations.take_publications());
             if !self.mutations.is_empty() && !sees_pending {

@@ -42,7 +42,7 @@ const JOB_PAGE_FACTOR: usize = 16;
 const MIN_BATCHED_LOADS: usize = 1024;
 /// After this many such runs, the request loads at each miss. See [`crate::direct_loads`].
 const MAX_SPARSE_RUNS: usize = if cfg!(test) { 1 } else { 3 };
-/// The mutations of a few large values exceed their arguments by less than this.
+/// The mutations of a few large values exceed their reservation by less than this.
 const MUTATION_MARGIN_BYTES: usize = 16 << 10;
 /// A count adds at most this fraction of the budget to the cache.
 const COUNT_CACHE_DIVISOR: usize = 8;
@@ -92,6 +92,8 @@ pub(crate) struct Execution {
     first_ignored_version: Option<Version>,
     /// The version that the execution assumed, and the write, if the request changes something.
     write: Option<(Version, PreparedWrite)>,
+    /// The memory of `write`, until its last fragment is logged.
+    reservation: Option<Arc<Reservation>>,
 }
 
 impl Execution {
@@ -107,7 +109,14 @@ impl Execution {
             written_version,
             first_ignored_version: None,
             write: Some((last_version, write)),
+            reservation: None,
         }
+    }
+
+    /// Reduces `reservation` to the memory of the write, and keeps it while that is logged.
+    pub fn keep_reservation(&mut self, reservation: Arc<Reservation>) {
+        reservation.start_logging(self.get_payload().map_or(0, <[u8]>::len));
+        self.reservation = Some(reservation);
     }
 
     pub fn is_write(&self) -> bool {
@@ -131,9 +140,9 @@ impl Execution {
 }
 
 /// Returns a buffer that need not grow for a write of large values. Doubling would take three times their size.
-fn create_mutation_buffer(request: &Request<'_>) -> MutationBuffer {
-    match request.is_write() {
-        true => MutationBuffer::with_capacity(count_argument_bytes(request) + MUTATION_MARGIN_BYTES),
+fn create_mutation_buffer(reservation: &Reservation) -> MutationBuffer {
+    match reservation.is_write {
+        true => MutationBuffer::with_capacity(reservation.get_write_bytes() + MUTATION_MARGIN_BYTES),
         false => MutationBuffer::default(),
     }
 }
@@ -166,7 +175,7 @@ impl OffloadedRequest {
             evicted_bytes: 0,
         };
         let result = self.request.visit_request(|request| {
-            mutations = create_mutation_buffer(request);
+            mutations = create_mutation_buffer(&self.reservation);
             let mut sparse_run_count = 0;
             while !self.reservation.is_cancelled() {
                 let load_error = loader.check_loaded_bytes(cache).err();
@@ -202,7 +211,8 @@ impl OffloadedRequest {
         })?;
         let Some((outcome, dependency)) = result else { return Ok(None) };
         // The deletion of an expired key must follow the pending writes.
-        if !sees_pending && !mutations.is_empty() {
+        let is_allowed = sees_pending || mutations.is_empty();
+        if !is_allowed || !self.reservation.reserve_writes(mutations.as_bytes().len()) {
             return Ok(None);
         }
         let state = PartitionState { time: self.environment.now, ..self.pending_state };
@@ -218,19 +228,25 @@ impl OffloadedRequest {
             written_version: self.written_version,
             first_ignored_version,
             write,
+            reservation: None,
         }))
     }
 }
 
 impl Store {
-    /// Closes the partition, and makes `request` wait for its execution in a job, if `call` permits that.
+    /// Closes the partition, and makes `request` wait for its execution in a job, if `call` permits that. An attempt on the event
+    /// loop has found `write_bytes` of mutations.
     #[cold]
     pub(super) fn offload_request(
         &mut self,
         call: Call,
         request: &Request<'_>,
         seed: u64,
+        write_bytes: usize,
     ) -> Outcome<'static> {
+        if write_bytes > 0 {
+            self.mutations = MutationBuffer::default();
+        }
         if !call.allows_long_request {
             return Outcome::LongRequestRefused;
         }
@@ -239,7 +255,7 @@ impl Store {
         if !sees_pending && !self.allows_committed_read(call, request) {
             return Outcome::Waiting(self.block_request(call));
         }
-        self.start_request_job(call, request, seed, sees_pending)
+        self.start_request_job(call, request, seed, sees_pending, write_bytes)
     }
 
     fn allows_committed_read(&self, call: Call, request: &Request<'_>) -> bool {
@@ -272,7 +288,14 @@ impl Store {
         request: &Request<'_>,
         seed: u64,
         sees_pending: bool,
+        write_bytes: usize,
     ) -> Outcome<'static> {
+        let reservation = match self
+            .reserve_memory(call, request.is_write().then(|| write_bytes.max(count_argument_bytes(request))))
+        {
+            Ok(reservation) => reservation,
+            Err(ticket) => return Outcome::Waiting(ticket),
+        };
         let partition = get_partition(&self.partitions, call.partition);
         let first_ignored_version = (!sees_pending).then(|| partition.get_first_pending_version());
         let (pending_state, written_version) = (partition.pending_state, partition.written_version);
@@ -293,10 +316,6 @@ impl Store {
         };
         let allows_committed_read = self.allows_committed_read(call, request);
         let (request, ticket) = (OwnedRequest::new(request), self.begin_wait(call.partition, call.ticket, 1));
-        let grant =
-            self.memory_queue.grant.take_if(|(granted_ticket, _)| call.ticket == Some(*granted_ticket));
-        let reservation =
-            grant.map_or_else(|| Arc::new(self.job_memory.create_reservation()), |grant| grant.1);
         let partition = get_partition_mut(&mut self.partitions, call.partition);
         partition.pinned_loads.remove_request(ticket);
         partition.cancellation = Some((ticket, reservation.cancellation.clone()));

@@ -3,6 +3,8 @@
 //! The record is a hidden key. [`Mode`] repeats in the partition state whether it is active, so that requests need no lookup.
 //! Each write of the record is exclusive, so the record that a writable partition shows has committed.
 
+use std::sync::Arc;
+
 use rushkv_commands::recovery::{KnownHistory, compute_time_offset};
 use rushkv_commands::{Change, Header, Key, Keyspace, MutationBuffer, ObjectType};
 use rushkv_types::retention::LogCursor;
@@ -13,6 +15,7 @@ use rushkv_types::{PartitionId, Version, WallTime};
 
 use super::fragmenting::FragmentedWrite;
 use super::{Execution, Store, get_partition, get_partition_mut};
+use crate::job_memory::Reservation;
 use crate::partition::{PreparedWrite, WORK_UNITS_PER_MUTATION};
 use crate::payload::{Mode, PartitionState, Payload};
 use crate::{Call, LogBatch, Outcome, Ticket};
@@ -155,7 +158,7 @@ impl Store {
     }
 
     /// Replaces `old_record`, which [`Self::read_control_record`] has just returned, together with the writes of a `payload` from
-    /// the other side. The outcome is [`Outcome::Write`], or [`Outcome::Waiting`] while fragments are logged.
+    /// the other side. The outcome is [`Outcome::Write`], or [`Outcome::Waiting`] for memory and while fragments are logged.
     pub fn write_control_record(
         &mut self,
         call: Call,
@@ -173,6 +176,14 @@ impl Store {
                 clears_partition: false,
                 mutations: &[],
             },
+        };
+        let is_fragmented = copied.mutations.len() > self.settings.max_inline_bytes;
+        let reservation = match is_fragmented
+            .then(|| self.reserve_memory(call, Some(copied.mutations.len())))
+            .transpose()
+        {
+            Ok(reservation) => reservation,
+            Err(ticket) => return Ok(Outcome::Waiting(ticket)),
         };
         // A backup acknowledges an entry without parsing it, and would fail at its checkpoint.
         let mutation_count =
@@ -217,9 +228,9 @@ impl Store {
         // The record follows the copied mutations, so it replaces that of the other side.
         let mutations = &[copied.mutations, record_mutation.as_bytes()].concat();
         let payload = Payload { state, clears_partition, mutations }.encode_payload();
-        if payload.len() > self.settings.max_inline_bytes {
+        if let Some(reservation) = reservation {
             let write = PreparedWrite { payload, state, is_large: true };
-            return Ok(Outcome::Waiting(self.start_fragmented_write(call, version, write)));
+            return Ok(Outcome::Waiting(self.start_fragmented_write(call, version, write, reservation)));
         }
         self.update_partition(call.partition, |partition, _| {
             partition.stage_exclusive_write(version, PreparedWrite { payload, state, is_large })
@@ -227,11 +238,18 @@ impl Store {
         Ok(Outcome::Write(get_partition(&self.partitions, call.partition).get_last_payload()))
     }
 
-    fn start_fragmented_write(&mut self, call: Call, first_version: Version, write: PreparedWrite) -> Ticket {
+    fn start_fragmented_write(
+        &mut self,
+        call: Call,
+        first_version: Version,
+        write: PreparedWrite,
+        reservation: Arc<Reservation>,
+    ) -> Ticket {
         let (id, last_version) = (call.partition, first_version + (self.settings.fragment_count as u64 - 1));
         let ticket = self.begin_wait(id, call.ticket, 1);
         let partition = get_partition_mut(&mut self.partitions, id);
-        let execution = Execution::from_write(partition.written_version, last_version, write);
+        let mut execution = Execution::from_write(partition.written_version, last_version, write);
+        execution.keep_reservation(reservation);
         partition.waiters.get_mut(&ticket).expect("the ticket is live").execution = Some(Box::new(execution));
         partition.is_fragmenting = true;
         self.fragmented_writes.insert(id, FragmentedWrite::new(ticket, first_version));

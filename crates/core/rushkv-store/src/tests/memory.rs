@@ -2,13 +2,15 @@
 
 use std::collections::BTreeMap;
 
-use rushkv_commands::{Request, RequestBody, ScriptAccess, ScriptEngine, resolve_command};
+use rushkv_commands::{Key, Request, RequestBody, ScriptAccess, ScriptEngine, resolve_command};
 use rushkv_resp::Protocol;
-use rushkv_types::PartitionId;
+use rushkv_types::storage::{Engine, WriteBatch};
+use rushkv_types::superseded::{SupersededReplica, SupersessionReason};
+use rushkv_types::{Duration, PartitionId};
 
-use super::harness::{Harness, PARTITION};
+use super::harness::{Harness, PARTITION, REPLICA, with_request};
 use super::scenarios::{open_harness, restart_cold};
-use crate::{Call, Outcome, StoreEvent, StoreSettings};
+use crate::{Call, DetailsCursor, Outcome, StoreEvent, StoreSettings, layout};
 
 const BUDGET_BYTES: usize = 8 << 20;
 
@@ -196,4 +198,118 @@ fn long_read_evicts_from_the_full_cache_that_its_job_holds() {
     let read = (PARTITION, split_words("LPOS uncached absent"));
     let peak_bytes = run_concurrent_reads(&mut harness, &[read]).peak_used_bytes;
     assert!(peak_bytes <= BUDGET_BYTES / 2 * 3, "a cache of {peak_bytes} bytes exceeds the budget");
+}
+
+/// Submits `write` to each of `ids` at once, and logs all of them. Returns the most that had a payload at the same time.
+fn run_concurrent_writes(harness: &mut Harness, ids: &[PartitionId], write: &str) -> usize {
+    let mut last_versions: BTreeMap<_, _> = ids.iter().map(|&id| (id, harness.get_last_version())).collect();
+    let mut ready_writes: Vec<_> = ids.iter().map(|&id| (id, None)).collect();
+    let (mut waiting_writes, mut peak_count) = (BTreeMap::new(), 0);
+    for _ in 0..2_000 {
+        for (partition, ticket) in ready_writes.drain(..) {
+            let next_version = Some(last_versions[&partition] + 1);
+            let call = Call { partition, next_version, ..harness.build_call(ticket) };
+            with_request(write, |request| {
+                match harness.store.execute_request(call, request, &mut Vec::new()) {
+                    Outcome::Waiting(ticket) => assert!(waiting_writes.insert(ticket, partition).is_none()),
+                    outcome => assert!(matches!(outcome, Outcome::Write(_))),
+                }
+            });
+        }
+        if waiting_writes.is_empty() {
+            return peak_count;
+        }
+        harness.finish_turn();
+        let outputs: Vec<_> = (0..harness.host.jobs.len()).map(|_| harness.run_job(0)).collect();
+        outputs.into_iter().for_each(|output| harness.deliver_output(output));
+        let fragmented_writes = harness.store.list_fragmented_writes();
+        peak_count = peak_count.max(fragmented_writes.len());
+        for (id, _) in fragmented_writes {
+            let version = last_versions.get_mut(&id).unwrap();
+            if harness.store.take_fragment(id, *version + 1, Duration::ZERO).is_some() {
+                *version += 1;
+                harness.store.commit_version(id, *version);
+            }
+        }
+        while let Some(StoreEvent::Ready(ticket)) = harness.store.poll_event() {
+            ready_writes.push((waiting_writes.remove(&ticket).unwrap(), Some(ticket)));
+        }
+    }
+    panic!("{} writes still wait", waiting_writes.len());
+}
+
+/// Returns a harness whose jobs share 16 MiB, and 12 further partitions.
+fn create_write_harness() -> (Harness, Vec<PartitionId>) {
+    let settings =
+        StoreSettings { memory_bytes: 16 * BUDGET_BYTES, fragment_count: 16, ..Default::default() };
+    let mut harness = Harness::new(settings, 1);
+    let ids = promote_copies(&mut harness, 12);
+    (harness, ids)
+}
+
+#[test]
+fn large_writes_of_many_partitions_share_one_budget() {
+    // The first fits twice besides the overdraft. The size of the last two is unknown before they run.
+    let writes = [
+        (format!("SET key {}", "x".repeat(2_500_000)), 3),
+        (format!("SET key {}", "x".repeat(7_000_000)), 1),
+        ("SETRANGE key 7000000 x".to_owned(), 1),
+        ("SETRANGE key 2500000 x".to_owned(), 3),
+    ];
+    for (write, expected_count) in writes {
+        let (mut harness, ids) = create_write_harness();
+        assert_eq!(run_concurrent_writes(&mut harness, &ids, &write), expected_count, "{write:.20}");
+    }
+}
+
+#[test]
+fn stalled_write_leaves_the_overdraft_to_reads() {
+    let (mut harness, ids) = create_write_harness();
+    let call = Call { partition: ids[0], ..harness.build_call(None) };
+    with_request("SETRANGE key 7000000 x", |request| {
+        _ = harness.store.execute_request(call, request, &mut Vec::new())
+    });
+    harness.run_turn();
+    assert_eq!(harness.store.list_fragmented_writes().len(), 1);
+    let source = "local text, values = string.rep('a', 100000), {}
+        for index = 1, 200 do values[index] = text .. index end
+        for index = 1, 200000 do end return #values";
+    let words = ["EVAL_RO", source, "1", "key"].map(str::to_owned);
+    let reads: Vec<_> = ids[1..4].iter().map(|&id| (id, words.to_vec())).collect();
+    assert_eq!(run_concurrent_reads(&mut harness, &reads).replies, [":200\r\n"; 3]);
+}
+
+#[test]
+fn details_of_a_collection_without_its_header_are_read_in_parts() {
+    let mut harness = open_harness(BUDGET_BYTES);
+    for key in ["damaged", "intact"] {
+        (0..100).for_each(|index| drop(harness.run_command(&format!("HSET {key} {index} value"))));
+    }
+    harness.run_checkpoint();
+    let (mut header_key, mut batch) = (Vec::new(), WriteBatch::default());
+    let key = Key::from_user(b"damaged");
+    layout::write_header_key(&mut header_key, REPLICA, key, layout::compute_position(key.name));
+    batch.push_operation(&[&header_key], None);
+    harness.engine.apply_batch(&batch);
+    let read_parts = |max_bytes| {
+        let (snapshot, mut parts) = (harness.engine.open_snapshot(), Vec::new());
+        let mut cursor = DetailsCursor::new(SupersededReplica {
+            id: REPLICA,
+            partition: PARTITION,
+            reason: SupersessionReason::DamagedTable,
+            log_start: None,
+            last_entry: Default::default(),
+            is_unconfirmed: false,
+        });
+        while !cursor.is_finished() {
+            parts.push(
+                String::from_utf8(cursor.read_lines(&harness.engine, snapshot, max_bytes).unwrap()).unwrap(),
+            );
+        }
+        parts
+    };
+    let parts = read_parts(1);
+    assert!(parts.iter().all(|part| part.lines().count() <= 1));
+    assert_eq!(parts.concat().lines().count(), 101);
+    assert_eq!([parts.concat()], read_parts(usize::MAX)[..]);
 }

@@ -31,6 +31,8 @@ const MAX_SAMPLE_INTERVAL: Duration = Duration::from_millis(500);
 /// Returning pages to the system takes tens of milliseconds, and touching them again takes longer. With this delay
 /// the allocator never does it by itself, possibly on the event loop. Only the monitor does, near the budget.
 const PURGE_DELAY: Duration = Duration::from_secs(100 * 365 * 86_400);
+/// A small budget returns a freed block of this fraction at once. A few of them would exceed it before the next sample.
+const RETURNED_BLOCK_DIVISOR: usize = 64;
 /// The time in which the cache limit would rise from zero to its maximum.
 const RECOVERY_TIME: Duration = Duration::from_secs(20);
 
@@ -49,6 +51,10 @@ pub(super) fn configure_allocators(memory_bytes: usize) {
                 (memory_bytes >> 10) as _,
             );
         } else {
+            mimalloc::mi_option_set(
+                mimalloc::mi_option_arena_purge_immediate_size,
+                ((memory_bytes / RETURNED_BLOCK_DIVISOR) >> 10) as _,
+            );
             libc::prctl(libc::PR_SET_THP_DISABLE, 1_u64, 0_u64, 0_u64, 0_u64);
         }
     }

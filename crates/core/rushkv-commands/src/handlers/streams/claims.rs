@@ -122,7 +122,7 @@ pub(crate) fn execute_xautoclaim(context: &mut Context<'_>, arguments: &[&[u8]])
             _ => return fail_with(SYNTAX_ERROR),
         }
     }
-    let (stream, mut group) = require_group(context, arguments[1], arguments[2], "")?;
+    let (mut stream, mut group) = require_group(context, arguments[1], arguments[2], "")?;
     group.record_attempt(&stream, claim.consumer, claim.now, false)?;
     let attempt_count = count * ATTEMPTS_PER_CLAIM;
     let pending_entries =
@@ -139,6 +139,7 @@ pub(crate) fn execute_xautoclaim(context: &mut Context<'_>, arguments: &[&[u8]])
             first_failure.get_or_insert(failure);
             failure_count += 1;
         }
+        group.limit_changed_entries(context, &mut stream)?;
     }
     first_failure.map_or(Ok(()), Err)?;
     context.reply.write_array_header(3);

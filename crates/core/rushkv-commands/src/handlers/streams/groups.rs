@@ -93,7 +93,8 @@ pub(crate) fn execute_xgroup(context: &mut Context<'_>, arguments: &[&[u8]]) -> 
             group
         }
         (_, Some(mut group)) => {
-            context.reply.write_unsigned(group.delete_consumer(&stream, arguments[4])?);
+            let pending_count = group.delete_consumer(context, &mut stream, arguments[4])?;
+            context.reply.write_unsigned(pending_count);
             group
         }
     };

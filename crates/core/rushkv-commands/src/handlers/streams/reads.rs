@@ -226,28 +226,29 @@ pub(crate) fn execute_xreadgroup(context: &mut Context<'_>, arguments: &[&[u8]])
         .collect::<Result<Vec<_>>>()?;
     let (mut results, mut read_keys, count) =
         (StreamResults::new(context), ArgumentMap::new(), convert_count(count));
-    for (&key, (stream, mut group, history_id)) in keys.iter().zip(reads) {
+    for (&key, (mut stream, mut group, history_id)) in keys.iter().zip(reads) {
         if !read_keys.insert_value(key, ()) {
             return refuse_with("ERR XREADGROUP names a key twice");
         }
         if let Some(id) = history_id {
             group.record_attempt(&stream, consumer, now, false)?;
             results.write_key(context, key);
-            deliver_history(context, &stream, &mut group, (consumer, id), count)?;
+            deliver_history(context, &mut stream, &mut group, (consumer, id), count)?;
         } else {
             let entries = stream.read_entries_after(group.state.position.last_id, count)?;
             group.record_attempt(&stream, consumer, now, !entries.is_empty() && !is_acknowledged)?;
-            if !entries.is_empty() {
-                results.write_key(context, key);
-                write_entries(context, &entries)?;
-            }
             let pending_entry =
                 PendingEntry { consumer, delivery: Delivery { delivered_at: now, delivery_count: 1 } };
-            for (id, _) in entries {
+            for &(id, _) in &entries {
                 advance_group(&stream, &mut group, id);
                 if !is_acknowledged {
                     group.set_pending_entry(&stream, id, Some(pending_entry))?;
+                    group.limit_changed_entries(context, &mut stream)?;
                 }
+            }
+            if !entries.is_empty() {
+                results.write_key(context, key);
+                write_entries(context, &entries)?;
             }
         }
         save_group(context, stream, group)?;
@@ -270,7 +271,7 @@ fn advance_group(stream: &Stream<'_>, group: &mut Group<'_>, id: StreamId) {
 /// Replies with up to `count` pending entries of `consumer` above `id`.
 fn deliver_history<'a>(
     context: &mut Context<'_>,
-    stream: &Stream<'a>,
+    stream: &mut Stream<'a>,
     group: &mut Group<'a>,
     (consumer, id): (&[u8], StreamId),
     count: u64,
@@ -285,6 +286,7 @@ fn deliver_history<'a>(
             let delivery_count = (entry.delivery.delivery_count + 1).min(i64::MAX as u64);
             let delivery = Delivery { delivered_at: context.environment.get_timestamp()?, delivery_count };
             group.set_pending_entry(stream, id, Some(PendingEntry { delivery, ..entry }))?;
+            group.limit_changed_entries(context, stream)?;
         } else {
             context.reply.write_array_header(2);
             write_id(&mut context.reply, id);
