@@ -31,6 +31,7 @@ use super::session::{Dispatch, Session};
 use super::socket::{CHUNK_BYTES, LINGER_TIMEOUT, Socket};
 use super::stop_signal::{StopListener, StopSignal};
 use super::tcp_state::TcpState;
+use super::unfinished_writes::WRITE_CHECK_INTERVAL;
 
 /// The longest wait for a reset, after a reply to a client whose input may have ended unnoticed.
 const RESET_TIMEOUT: Duration = Duration::from_secs(1);
@@ -233,6 +234,9 @@ impl<Stream: AsyncRead + AsyncWrite + Unpin> Connection<Stream> {
             self.session.collect_replies(&mut self.socket.output);
             let is_waiting = self.is_client_waiting();
             self.refuse_abandoned_writes().await?;
+            if self.socket.input.is_closed || self.has_compared_clocks {
+                self.session.requests.unfinished_writes.record_input_end();
+            }
             self.is_stopping = self.stop_listener.is_stopping();
             let now = read_clock();
             let is_waiting = self.limit_pipeline_duration(now)? || is_waiting;
@@ -509,6 +513,7 @@ impl<Stream: AsyncRead + AsyncWrite + Unpin> Connection<Stream> {
             self.session.requests.may_reserve_large_reply().then(|| self.account.lock_large_charges());
         let Limits { pipeline_bytes: total_bytes, output_bytes, .. } = self.get_limits();
         let oldest_bytes = self.account.get_max_reply_bytes().max(SMALL_TRANSFER_BYTES);
+        self.session.requests.update_writes(self.session.state.id);
         let has_memory = self.socket.output.get_byte_count() >= output_bytes
             || self.session.send_requests(ReplyAllowance { total_bytes, oldest_bytes });
         self.update_charge();
@@ -523,6 +528,8 @@ impl<Stream: AsyncRead + AsyncWrite + Unpin> Connection<Stream> {
         session.write_order.now = now;
         let allowance = self.admission.begin_pass(session, input.len(), now);
         let (mut request_count, mut shed_count, was_empty) = (0, 0, session.requests.is_empty());
+        // Further writes could prolong the wait of the earlier requests without end.
+        let is_waiting = !was_empty && session.requests.unfinished_writes.may_wait();
         let stop = loop {
             if session.is_closing
                 || output.get_byte_count() >= limits.output_bytes
@@ -541,7 +548,7 @@ impl<Stream: AsyncRead + AsyncWrite + Unpin> Connection<Stream> {
                 session.collect_replies(output);
                 continue;
             }
-            if offset < input.len() && !allowance.permits_command(&session.requests) {
+            if offset < input.len() && (is_waiting || !allowance.permits_command(&session.requests)) {
                 break Stop::Backpressure;
             }
             if offset < input.len() && request_count - shed_count >= allowance.round_size {
@@ -735,8 +742,13 @@ impl<Stream: AsyncRead + AsyncWrite + Unpin> Connection<Stream> {
             ((read_clock() - self.output_pause.1) / 4)
                 .clamp(MIN_PAUSE_CHECK_INTERVAL, PRESSURE_CHECK_INTERVAL)
         });
-        let check_interval =
-            output_delay.or(pause_interval).or((needs_timer || self.is_stopping).then_some(check_interval));
+        let requests = &self.session.requests;
+        let write_interval =
+            (requests.unfinished_writes.may_wait() && !requests.is_empty()).then_some(WRITE_CHECK_INTERVAL);
+        let check_interval = write_interval
+            .or(output_delay)
+            .or(pause_interval)
+            .or((needs_timer || self.is_stopping).then_some(check_interval));
         let mut check_timer = check_interval.map(|interval| Box::pin(sleep(interval)));
         let mut read_bytes = 0;
         poll_fn(|context| {

@@ -34,6 +34,7 @@ mod superseded_writes;
 mod switchover;
 mod tcp_state;
 mod transactions;
+mod unfinished_writes;
 mod unwritten_pops;
 mod watches;
 

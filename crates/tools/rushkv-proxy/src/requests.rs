@@ -20,6 +20,7 @@ use super::failed_slots::FailedSlots;
 use super::metrics::{RequestTiming, ThreadMetrics};
 use super::multi_key::{MergePlan, PartResults, SplitRequest};
 use super::socket::Output;
+use super::unfinished_writes::{EARLIER_WRITE_REASON, UnfinishedWrites};
 
 pub const PIPELINE_TIMEOUT_REASON: &str = "its pipeline has lasted too long (see --reply-timeout)";
 const MIN_BACKLOG_STEP_COUNT: usize = 256;
@@ -31,6 +32,9 @@ static SHED_REPLIES: LazyLock<Vec<u8>> = LazyLock::new(|| OVERLOADED_REPLY.repea
 
 /// The calls of other connections that may pass those of one with an excess demand, in the queue of a server.
 const EXCESS_PASSING_CALL_COUNT: usize = 4096;
+
+/// Its strong count is 0 once a [`Requests`] has been dropped, and its calls have finished.
+pub type CallWatcher = mpsc::WeakUnboundedSender<(BatchId, Result<Vec<u8>, CallError>)>;
 
 /// What the result of a step is for.
 enum Purpose {
@@ -53,6 +57,9 @@ pub struct Requests {
     /// The memory of the merge plans in `pipeline`.
     plan_bytes: usize,
     pub failed_slots: FailedSlots,
+    pub unfinished_writes: UnfinishedWrites,
+    /// The number of steps whose results have been collected.
+    collected_step_count: u64,
     pub reply_mode: ReplyMode,
     /// Whether `reply_mode` has discarded a reply since the connection last cleared this.
     pub has_discarded_reply: bool,
@@ -82,6 +89,8 @@ impl Requests {
             part_results: PartResults::default(),
             plan_bytes: 0,
             failed_slots: FailedSlots::default(),
+            unfinished_writes: UnfinishedWrites::default(),
+            collected_step_count: 0,
             reply_mode: ReplyMode::On,
             has_discarded_reply: false,
             has_new_write: false,
@@ -148,7 +157,26 @@ impl Requests {
     }
 
     pub fn get_memory_bytes(&self) -> usize {
-        self.pipeline.get_memory_bytes() + self.part_results.get_memory_bytes() + self.plan_bytes
+        self.pipeline.get_memory_bytes()
+            + self.part_results.get_memory_bytes()
+            + self.plan_bytes
+            + self.unfinished_writes.get_memory_bytes()
+    }
+
+    /// Records that the writes that have been added to `unfinished_writes` have joined the pipeline, or never will.
+    #[inline]
+    pub fn record_write_start(&mut self) {
+        self.unfinished_writes.record_start(self.collected_step_count + self.get_step_count() as u64);
+    }
+
+    /// See [`UnfinishedWrites::update_writes`].
+    pub fn update_writes(&mut self, id: u64) {
+        self.unfinished_writes.update_writes(id, self.collected_step_count);
+    }
+
+    /// See [`UnfinishedWrites::close_connection`].
+    pub fn close_connection(&mut self, id: u64) {
+        self.unfinished_writes.close_connection(id, self.collected_step_count, self.sender.downgrade());
     }
 
     /// Adds a command whose keys are in `slot`.
@@ -207,6 +235,12 @@ impl Requests {
             self.fail_oldest_batch(PIPELINE_TIMEOUT_REASON);
             return true;
         }
+        if self.unfinished_writes.must_wait() {
+            if client.reply_timeout.is_some_and(|timeout| timeout.is_zero()) {
+                self.fail_oldest_batch(EARLIER_WRITE_REASON);
+            }
+            return true;
+        }
         let is_resp3 = protocol == Protocol::Resp3;
         let has_memory = self.pipeline.send_batches(allowance, |request, batch| {
             let passing_count = if self.is_excess { EXCESS_PASSING_CALL_COUNT } else { 0 };
@@ -253,6 +287,7 @@ impl Requests {
     pub fn collect_replies(&mut self, output: &mut Output) {
         self.pipeline.drain_results(|(purpose, timing), result| {
             self.metrics.finish_request(*timing);
+            self.collected_step_count += 1;
             self.finished_count += u64::from(!matches!(purpose, Purpose::Shed(_)));
             let result = result.inspect_err(|error| self.metrics.count_failure(error));
             match &result {

@@ -26,7 +26,9 @@ use super::multi_key::SplitRequest;
 use super::pubsub::{Attachment, wait_for_event_flags};
 use super::requests::{MAX_SHED_RUN_LENGTH, PIPELINE_TIMEOUT_REASON, Requests};
 use super::scripts::{check_keyless_script, declare_first_key, expand_script, may_script_publish};
+use super::superseded_writes::compute_key_hash;
 use super::transactions::{is_exclusive_transaction, summarize_transaction};
+use super::unfinished_writes::{EARLIER_WRITE_REASON, WRITE_CHECK_INTERVAL};
 use super::watches::WatchSession;
 use super::{CommandResult, convert_call_error, write_constant_reply};
 
@@ -73,6 +75,7 @@ pub struct Session {
 
 impl Drop for Session {
     fn drop(&mut self) {
+        self.requests.close_connection(self.state.id);
         self.end_subscriptions();
         self.backends.remove_login(self.state.id);
     }
@@ -117,6 +120,9 @@ impl Session {
 
     /// See [`rushkv_client::Pipeline::send_batches`].
     pub fn send_requests(&mut self, allowance: ReplyAllowance) -> bool {
+        if self.requests.is_empty() && !self.state.is_queuing() {
+            self.requests.unfinished_writes.cancel_wait();
+        }
         self.client.as_ref().is_none_or(|client| {
             self.requests.send_batches(client, self.state.id, self.state.protocol, allowance)
         })
@@ -141,7 +147,7 @@ impl Session {
 
     /// Returns false if `command` is a write or a flush that the end of the input forbids.
     #[inline]
-    fn admit_command(&self, command: Command<'_>) -> bool {
+    fn admit_command(&mut self, command: Command<'_>) -> bool {
         let is_flush = matches!(command.spec.name, "flushall" | "flushdb");
         if !is_flush && !command.is_write() {
             return true;
@@ -151,12 +157,25 @@ impl Session {
         }
         match is_flush {
             true => self.write_order.admit_flush(self.state.id),
-            false => command.get_keys().iter().all(|key| self.write_order.admit_write(self.state.id, key)),
+            false => command.get_keys().iter().all(|key| {
+                let hash = compute_key_hash(key);
+                self.requests.unfinished_writes.push_write(hash);
+                self.write_order.admit_write(self.state.id, hash)
+            }),
         }
     }
 
     /// Adds the request in `frame` to the pipeline, unless it is exclusive.
     pub fn dispatch_request(&mut self, frame: &[u8]) -> Dispatch {
+        let dispatch = self.dispatch_command(frame);
+        if !self.state.is_queuing() {
+            self.requests.record_write_start();
+        }
+        dispatch
+    }
+
+    #[inline]
+    fn dispatch_command(&mut self, frame: &[u8]) -> Dispatch {
         let mut arguments = Arguments::new();
         append_arguments(&mut arguments, frame);
         let result = match resolve_command(&arguments) {
@@ -166,7 +185,7 @@ impl Session {
                     && !self.state.is_queuing()
                     && let Some(frame) = declare_first_key(command) =>
             {
-                return self.dispatch_request(&frame);
+                return self.dispatch_command(&frame);
             }
             Ok(command)
                 if (command.spec.involves_pubsub || self.attachment.is_some())
@@ -327,12 +346,20 @@ impl Session {
     ) -> Vec<u8> {
         let arguments = split_arguments(frame);
         let command = resolve_command(&arguments).expect("dispatch_request has resolved the command");
+        self.requests.update_writes(self.state.id);
         let metrics = self.requests.metrics.clone();
         let (slots, is_write) = self.summarize_command(command);
         self.requests.has_new_write |= is_write || matches!(command.spec.name, "flushall" | "flushdb");
         let timing = metrics.begin_request(command.spec, is_write);
         metrics.finish_pass();
-        let result = self.execute_exclusive_command(command, frame, input_state, phase, delivery).await;
+        let may_start = !is_write || self.wait_for_earlier_writes().await;
+        let result = match may_start || command.spec.name == "exec" {
+            true => self.execute_exclusive_command(command, frame, input_state, phase, delivery).await,
+            false => Err(format!("TIMEDOUT {EARLIER_WRITE_REASON}; the command was not applied").into()),
+        };
+        if !self.state.is_queuing() {
+            self.requests.record_write_start();
+        }
         metrics.finish_request(timing.filter(|_| command.get_blocking_condition().is_none()));
         let reply = match result {
             Ok(()) => std::mem::take(&mut self.reply),
@@ -345,6 +372,25 @@ impl Session {
             }
         }
         if reply.is_empty() || self.requests.reply_mode.admit_reply() { reply } else { Vec::new() }
+    }
+
+    /// Waits for the writes that an exclusive one must follow, at the expense of its reply timeout. Returns false if that has
+    /// elapsed, which aborts an open transaction.
+    async fn wait_for_earlier_writes(&mut self) -> bool {
+        let Some(client) = self.client.as_mut().filter(|_| self.requests.unfinished_writes.may_wait()) else {
+            return true;
+        };
+        let Some(timeout) = client.reply_timeout.or(client.get_default_reply_timeout()) else { return true };
+        let started_at = tokio::time::Instant::now();
+        while self.requests.unfinished_writes.must_wait() {
+            if started_at.elapsed() >= timeout {
+                self.state.record_refusal();
+                return false;
+            }
+            tokio::time::sleep(WRITE_CHECK_INTERVAL).await;
+        }
+        client.reply_timeout = Some(timeout.saturating_sub(started_at.elapsed()));
+        true
     }
 
     async fn execute_exclusive_command(

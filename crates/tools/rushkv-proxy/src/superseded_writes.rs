@@ -31,6 +31,12 @@ pub struct WriteOrder {
     ended_at: Option<Instant>,
 }
 
+/// Returns the hash of the hash key of `key`.
+#[inline]
+pub fn compute_key_hash(key: &[u8]) -> u64 {
+    FixedState::default().hash_one(get_hash_key(key))
+}
+
 /// Converts `time` to units of 66 µs.
 fn convert_time(time: Instant) -> u64 {
     time.0 >> 16
@@ -66,10 +72,9 @@ impl WriteOrder {
         !has_later_record(&LATEST_WRITE, id as u16, ended_at)
     }
 
-    /// Returns whether the connection `id` may write `key`, and records that unless its input has ended.
+    /// Returns whether the connection `id` may write the hash key with `hash`, and records that unless its input has ended.
     #[inline]
-    pub fn admit_write(&self, id: u64, key: &[u8]) -> bool {
-        let hash = FixedState::default().hash_one(get_hash_key(key));
+    pub fn admit_write(&self, id: u64, hash: u64) -> bool {
         let (entry, tag, id) = (&ENTRIES[hash as usize % ENTRY_COUNT], hash >> TAG_SHIFT, id as u16);
         let Some(ended_at) = self.ended_at else {
             let value = tag << TAG_SHIFT | u64::from(id) << TIME_BITS | convert_time(self.now) & TIME_MASK;
@@ -99,17 +104,17 @@ mod tests {
         let create_order =
             |now_ms| WriteOrder { now: Instant::ZERO + Duration::from_millis(now_ms), ended_at: None };
         for (id, now_ms, key) in [(1, 900, "earlier"), (1, 1_100, "{later}:a"), (2, 1_100, "own")] {
-            assert!(create_order(now_ms).admit_write(id, key.as_bytes()));
+            assert!(create_order(now_ms).admit_write(id, compute_key_hash(key.as_bytes())));
         }
         let mut order = create_order(1_400);
         order.record_input_end(Duration::from_millis(400), order.now);
-        let results =
-            ["earlier", "{later}:b", "own", "other"].map(|key| order.admit_write(2, key.as_bytes()));
+        let results = ["earlier", "{later}:b", "own", "other"]
+            .map(|key| order.admit_write(2, compute_key_hash(key.as_bytes())));
         assert_eq!(results, [true, false, true, true]);
         // The records of flushes are global, so a parallel test would disturb this one.
         assert_eq!([1, 3].map(|id| order.admit_flush(id)), [true, false]);
-        assert!(create_order(900).admit_flush(1) && order.admit_write(2, b"other"));
+        assert!(create_order(900).admit_flush(1) && order.admit_write(2, compute_key_hash(b"other")));
         assert!(create_order(1_200).admit_flush(1));
-        assert_eq!([1, 2].map(|id| order.admit_write(id, b"other")), [true, false]);
+        assert_eq!([1, 2].map(|id| order.admit_write(id, compute_key_hash(b"other"))), [true, false]);
     }
 }

@@ -160,6 +160,30 @@ fn abandoned_pipeline_that_exceeds_the_receive_window_does_not_start_after_a_pau
 }
 
 #[test]
+fn write_waits_for_the_started_write_of_a_client_that_has_left() {
+    let (proxy, calls) =
+        start_mock_cluster(|call| (!call.commands.ends_with(b"old\r\n")).then(|| b"*1\r\n+OK\r\n".to_vec()));
+    let wait_for_call = |value: &[u8]| while !calls.recv().unwrap().0.ends_with(value) {};
+    for (key, is_reset) in [("closed", false), ("reset", true)] {
+        let (mut earlier, mut later) = (proxy.connect(), proxy.connect());
+        later.assert_replies(&[("SET other 1", "OK")]);
+        earlier.stream.write_all(format!("SET {key} old\r\n").as_bytes()).unwrap();
+        wait_for_call(b"old\r\n");
+        let linger_timeout = is_reset.then_some(std::time::Duration::ZERO);
+        socket2::SockRef::from(&earlier.stream).set_linger(linger_timeout).unwrap();
+        drop(earlier);
+        std::thread::sleep(std::time::Duration::from_millis(500));
+        later.assert_replies(&[("SET other 2", "OK")]);
+        wait_for_call(b"2\r\n");
+        later.stream.write_all(format!("SET {key} new\r\n").as_bytes()).unwrap();
+        // The earlier write ends with its timeout, after which the proxy sends its fence.
+        let (commands, _) = calls.recv().unwrap();
+        assert!(!commands.ends_with(b"new\r\n"), "the later write of {key:?} has passed the earlier one");
+        later.read_reply().unwrap();
+    }
+}
+
+#[test]
 fn write_that_is_sent_after_a_short_stall_is_not_superseded_by_an_earlier_one() {
     let (proxy, _calls) = start_mock_cluster(|call| Some(build_timed_reply(call, 0)));
     let (mut earlier, mut later) = (proxy.connect(), proxy.connect());

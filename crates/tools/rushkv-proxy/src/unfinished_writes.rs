@@ -1,0 +1,146 @@
+//! A write waits for the started writes of its hash key by clients that have left.
+//!
+//! Such a write may still be queued, or be sent again, and would then overwrite the later one. [`super::superseded_writes`] refuses
+//! those that have not started. A connection waits only for connections that have left before it, so there is no cycle.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Mutex, MutexGuard};
+use std::time::Duration;
+
+use super::requests::CallWatcher;
+
+/// The interval at which a waiting connection checks the earlier writes.
+pub const WRITE_CHECK_INTERVAL: Duration = Duration::from_millis(1);
+pub const EARLIER_WRITE_REASON: &str = "an earlier write of its key by a closed client is unfinished";
+/// The end of a write whose request has not joined the pipeline, such as one in an open transaction.
+const UNKNOWN_END: u64 = u64::MAX;
+/// An empty list of writes keeps room for this many.
+const RETAINED_WRITE_COUNT: usize = 64;
+
+/// The hash of a hash key, and the id of a connection.
+type WriteKey = (u64, u64);
+
+/// The unfinished writes of the clients that have left.
+struct WriteTable {
+    /// The end of the last write of each key. See [`UnfinishedWrites::writes`].
+    writes: BTreeMap<WriteKey, u64>,
+    /// The calls and the writes of connections that no longer exist.
+    closed_connections: Vec<(CallWatcher, Vec<WriteKey>)>,
+}
+
+static TABLE: Mutex<WriteTable> =
+    Mutex::new(WriteTable { writes: BTreeMap::new(), closed_connections: Vec::new() });
+/// False only if [`TABLE`] is empty, so that a write usually takes no lock.
+static MAY_HAVE_WRITES: AtomicBool = AtomicBool::new(false);
+
+/// Returns [`TABLE`] without the closed connections whose calls have finished.
+fn lock_table() -> MutexGuard<'static, WriteTable> {
+    let mut table = TABLE.lock().expect("a panic ends the process");
+    let WriteTable { writes, closed_connections } = &mut *table;
+    for (_, keys) in closed_connections.extract_if(.., |(calls, _)| calls.strong_count() == 0) {
+        keys.iter().for_each(|key| _ = writes.remove(key));
+    }
+    table
+}
+
+/// The writes of one connection, and those that it waits for.
+#[derive(Default)]
+pub struct UnfinishedWrites {
+    /// The hash of each write's hash key, and its *end*: the number of the connection's steps up to its last one.
+    writes: VecDeque<(u64, u64)>,
+    /// The length of the prefix of `writes` that is in [`TABLE`].
+    published_count: usize,
+    has_client_left: bool,
+    awaited_writes: BTreeSet<WriteKey>,
+}
+
+impl UnfinishedWrites {
+    pub fn get_memory_bytes(&self) -> usize {
+        (self.writes.len() + self.awaited_writes.len()) * size_of::<WriteKey>()
+    }
+
+    pub fn record_input_end(&mut self) {
+        self.has_client_left = true;
+    }
+
+    /// Adds a write of the hash key with `hash`.
+    #[inline]
+    pub fn push_write(&mut self, hash: u64) {
+        if self.writes.back() != Some(&(hash, UNKNOWN_END)) {
+            self.writes.push_back((hash, UNKNOWN_END));
+        }
+        if MAY_HAVE_WRITES.load(Relaxed) && !self.has_client_left {
+            self.find_earlier_writes(hash);
+        }
+    }
+
+    #[cold]
+    fn find_earlier_writes(&mut self, hash: u64) {
+        let table = lock_table();
+        self.awaited_writes.extend(table.writes.range((hash, 0)..=(hash, u64::MAX)).map(|(&key, _)| key));
+        if table.writes.is_empty() {
+            MAY_HAVE_WRITES.store(false, Relaxed);
+        }
+    }
+
+    /// Records that the added writes are among the first `step_count` steps.
+    #[inline]
+    pub fn record_start(&mut self, step_count: u64) {
+        let new_writes = self.writes.iter_mut().rev().take_while(|(_, end)| *end == UNKNOWN_END);
+        new_writes.for_each(|(_, end)| *end = step_count);
+    }
+
+    /// Removes the writes among the first `finished_count` steps of the connection `id`, and publishes the others if its client has left.
+    pub fn update_writes(&mut self, id: u64, finished_count: u64) {
+        let mut table = (self.has_client_left && !self.writes.is_empty()).then(lock_table);
+        while let Some((hash, end)) = self.writes.pop_front_if(|(_, end)| *end <= finished_count) {
+            self.published_count = self.published_count.saturating_sub(1);
+            if let Some(table) = table.as_mut().filter(|table| table.writes.get(&(hash, id)) == Some(&end)) {
+                table.writes.remove(&(hash, id));
+            }
+        }
+        if self.writes.is_empty() {
+            self.writes.shrink_to(RETAINED_WRITE_COUNT);
+        }
+        let Some(table) = &mut table else { return };
+        for &(hash, end) in
+            self.writes.range(self.published_count..).take_while(|(_, end)| *end != UNKNOWN_END)
+        {
+            table.writes.insert((hash, id), end);
+            self.published_count += 1;
+            MAY_HAVE_WRITES.store(true, Relaxed);
+        }
+    }
+
+    /// Publishes the writes of the connection `id`, which ends, until its `calls` have finished.
+    pub fn close_connection(&mut self, id: u64, finished_count: u64, calls: CallWatcher) {
+        self.record_input_end();
+        self.update_writes(id, finished_count);
+        if self.published_count > 0 {
+            let keys = self.writes.iter().map(|&(hash, _)| (hash, id)).collect();
+            lock_table().closed_connections.push((calls, keys));
+        }
+    }
+
+    /// Returns whether the last [`Self::must_wait`] was true, or a write has since been added that may have to wait.
+    pub fn may_wait(&self) -> bool {
+        !self.awaited_writes.is_empty()
+    }
+
+    /// Returns whether the connection must not start a call yet.
+    #[inline]
+    pub fn must_wait(&mut self) -> bool {
+        if self.may_wait() {
+            let table = lock_table();
+            self.awaited_writes.retain(|key| table.writes.contains_key(key));
+        }
+        self.may_wait()
+    }
+
+    /// Ends the wait, because the connection has no unanswered request.
+    pub fn cancel_wait(&mut self) {
+        self.awaited_writes.clear();
+    }
+}
