@@ -22,6 +22,9 @@ pub const MAX_MUTATION_BYTES: usize = 48 << 20;
 /// Smaller mutations are reserved only after their request has executed.
 const MIN_RESERVED_WRITE_BYTES: usize = 1 << 20;
 
+/// The bytes of a reply or of mutations that are copied in the time of one work unit.
+pub(crate) const OUTPUT_BYTES_PER_WORK_UNIT: usize = 128;
+
 /// The inputs of an execution, other than the request and the data.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Environment {

@@ -17,7 +17,7 @@ pub use self::clear::{ClearAdmission, admit_clear};
 use crate::collection::encode_member_element;
 use crate::command::Command;
 use crate::containment::contain_panic;
-use crate::context::{Context, Environment};
+use crate::context::{Context, Environment, OUTPUT_BYTES_PER_WORK_UNIT};
 use crate::error::{CORRUPT_DATA, CommandError, Failure, PANIC_ERROR, Result};
 use crate::field_deadlines::purge_expired_fields;
 use crate::handlers::blocking::BlockingMode;
@@ -325,6 +325,7 @@ impl<'a> Execution<'a> {
         };
         match admission {
             Admission::Repeat { version, reply } => {
+                self.overlay.charge_work((reply.len() / OUTPUT_BYTES_PER_WORK_UNIT) as u64)?;
                 self.reply.write_raw(reply);
                 return Ok(Some(version));
             }

@@ -344,6 +344,7 @@ fn capture_reply(
 fn write_stored_reply(context: &mut Context<'_>, mut value: &[u8]) -> Result {
     let resp2_reply = read_bytes(&mut value).ok_or(CORRUPT_DATA)?;
     let reply = if context.reply.is_resp3() && !value.is_empty() { value } else { resp2_reply };
+    context.view.charge_work((reply.len() / crate::context::OUTPUT_BYTES_PER_WORK_UNIT) as u64)?;
     context.reply.write_raw(reply);
     Ok(())
 }

@@ -9,6 +9,7 @@ use std::sync::atomic::AtomicBool;
 
 use rushkv_types::Version;
 
+use crate::context::OUTPUT_BYTES_PER_WORK_UNIT;
 use crate::mutation::{Change, MutationBuffer, MutationMark};
 use crate::view::{ElementScan, ElementVisitor, Header, Key, MemoryObserver, Miss, ObjectType, View};
 
@@ -18,8 +19,6 @@ const WORK_UNITS_PER_LOOKUP: u64 = 4;
 const MIN_CHANGES_FOR_EMPTY_RANGE: usize = 4;
 /// The size of the superseded strings at which they are removed from the mutations.
 const MAX_SUPERSEDED_BYTES: usize = 4 << 20;
-/// The bytes of mutations that are copied in the time of one work unit.
-const COPIED_BYTES_PER_WORK_UNIT: usize = 128;
 
 /// The changes to one key.
 #[derive(Default)]
@@ -128,7 +127,7 @@ impl<'a> Overlay<'a> {
         start: MutationMark,
     ) -> Result<(), Miss> {
         if self.superseded_bytes >= MAX_SUPERSEDED_BYTES {
-            self.charge_work((mutations.as_bytes().len() / COPIED_BYTES_PER_WORK_UNIT) as u64)?;
+            self.charge_work((mutations.as_bytes().len() / OUTPUT_BYTES_PER_WORK_UNIT) as u64)?;
             mutations.remove_superseded_strings(start);
             (self.superseded_bytes, self.absorbed_offset) = (0, mutations.mark_offset());
         }

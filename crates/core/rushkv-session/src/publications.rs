@@ -10,6 +10,9 @@ use rushkv_types::{Slot, compute_slot};
 
 use crate::{CommandResult, Session, Transaction, visit_commands};
 
+/// A larger transaction is not parsed for its route, because that would hold the event loop.
+const MAX_INSPECTED_BYTES: usize = 256 << 10;
+
 /// How the messages of a request reach the primaries of their channels.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum PublicationRoute {
@@ -93,6 +96,13 @@ impl<WatchState: Default> Session<WatchState> {
     ) -> bool {
         self.publication_route.take_if(|_| !has_unanswered_requests);
         let route = match self.transaction.as_deref().filter(|transaction| transaction.is_queuing()) {
+            Some(transaction)
+                if command.spec.name == "exec"
+                    && transaction.may_publish
+                    && transaction.get_frames().len() > MAX_INSPECTED_BYTES =>
+            {
+                Some(PublicationRoute::Unknown)
+            }
             Some(transaction) if command.spec.name == "exec" && transaction.may_publish => {
                 let watched_key = transaction.get_watches().next().map(|(key, _)| key);
                 let find_route =

@@ -31,6 +31,7 @@ pub(super) struct Script {
     /// The length of the line `#!lua ...`, without its line break, or 0.
     pub(super) shebang_length: usize,
     pub(super) has_no_writes_flag: bool,
+    pub(super) may_publish: bool,
 }
 
 impl Script {
@@ -43,7 +44,8 @@ impl Script {
                 source.iter().position(|&byte| byte == b'\n').ok_or("ERR Invalid script shebang")?;
             has_no_writes_flag = parse_shebang(&source[2..shebang_length])?;
         }
-        Ok(Self { digest: compute_digest(source), source: source.into(), shebang_length, has_no_writes_flag })
+        let (digest, may_publish) = (compute_digest(source), super::publishers::may_publish(source));
+        Ok(Self { digest, source: source.into(), shebang_length, has_no_writes_flag, may_publish })
     }
 }
 

@@ -45,6 +45,10 @@ pub const NO_SCRIPT_ERROR: &str = "NOSCRIPT No matching script.";
 
 /// Any run may have to compile its script. This charge bounds the compilations of one request on the event loop.
 const SOURCE_BYTES_PER_WORK_UNIT: usize = 32;
+/// The event loop compiles new scripts of about this size for a request that waits. It does not cache the later ones.
+const MAX_REMEMBERED_BYTES: usize = 256 << 10;
+/// Any compilation takes as long as this many bytes of source.
+const COMPILATION_OVERHEAD_BYTES: usize = 512;
 
 /// What a request needs in order to run scripts.
 #[derive(Clone, Copy, Debug)]
@@ -114,9 +118,11 @@ impl ScriptEngine {
     pub fn may_publish(&self, command: Command<'_>) -> bool {
         match command.has_script_source() {
             true => publishers::may_publish(command.arguments[1]),
-            false => {
-                self.find_source(command.arguments[1]).is_none_or(|source| publishers::may_publish(&source))
-            }
+            false => self
+                .cache
+                .borrow_mut()
+                .find_by_digest(command.arguments[1])
+                .is_none_or(|script| script.may_publish),
         }
     }
 
@@ -149,14 +155,33 @@ impl ScriptEngine {
         }
     }
 
+    /// Calls [`Self::remember_script`] for `commands`, until the new scripts have reached [`MAX_REMEMBERED_BYTES`].
+    #[inline]
+    pub fn remember_scripts(&self, commands: &[Command<'_>]) {
+        let mut byte_count = 0;
+        for command in commands.iter().filter_map(Command::get_script_command) {
+            if byte_count >= MAX_REMEMBERED_BYTES {
+                return;
+            }
+            let source = command.arguments[1];
+            if command.has_script_source() && self.cache.borrow_mut().find_by_source(source, false).is_none()
+            {
+                self.remember_script(command);
+                byte_count += source.len() + COMPILATION_OVERHEAD_BYTES;
+            }
+        }
+    }
+
     /// Returns an engine for another thread, with the cached scripts that `commands` name.
     pub(crate) fn copy_for_commands(&self, commands: &[Command<'_>]) -> Self {
         let mut cache = ScriptCache::default();
-        let commands = commands.iter().filter_map(Command::get_script_command);
-        for script in
-            commands.filter_map(|command| self.cache.borrow_mut().find_by_digest(command.arguments[1]))
-        {
-            cache.insert_script(script, false);
+        for command in commands.iter().filter_map(Command::get_script_command) {
+            // An insertion reads the whole source.
+            if cache.find_by_digest(command.arguments[1]).is_none()
+                && let Some(script) = self.cache.borrow_mut().find_by_digest(command.arguments[1])
+            {
+                cache.insert_script(script, false);
+            }
         }
         Self { cache: cache.into(), interpreter: RefCell::default() }
     }

@@ -149,3 +149,17 @@ fn repeated_changes_of_a_string_count_once() {
     partition.run_command(&["EVAL", source, "1", "key"].map(str::as_bytes), None);
     partition.check_script(&[("STRLEN key", ":4000021"), ("TTL key", ":20")]);
 }
+
+#[test]
+fn long_stored_reply_moves_its_retry_to_a_job() {
+    let envelope = Envelope { client_id: 7, session_slot: 1, sequence: 1, expires_at: 100 };
+    for (line, envelope) in [("GETDEL k", Some(envelope)), ("RKV.ONCE k id GETDEL k", None)] {
+        let (mut partition, arguments) = (Partition::default(), line.split(' ').map(str::as_bytes));
+        let arguments: Vec<_> = arguments.collect();
+        partition.run_line("SETRANGE k 4000000 v");
+        let reply = partition.run_command(&arguments, envelope);
+        partition.work_limit = Some(16_384);
+        assert!(partition.run_command(&arguments, envelope) == reply && reply.len() > 4_000_000);
+        assert_eq!(partition.round_count, 1, "{line}");
+    }
+}

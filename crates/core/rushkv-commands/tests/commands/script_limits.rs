@@ -181,3 +181,20 @@ fn similar_long_strings_have_different_hashes() {
     assert!(list_key_order(100).starts_with("*50 "));
     assert!(list_key_order(100) != list_key_order(500), "the hashes ignore the id");
 }
+
+#[test]
+fn waiting_request_compiles_only_its_first_new_scripts() {
+    let engine = rushkv_commands::ScriptEngine::default();
+    let sources: Vec<_> = (0..5).map(|index| format!("return({index})--{}", "x".repeat(200_000))).collect();
+    let arguments: Vec<_> = sources.iter().map(|source| [b"EVAL", source.as_bytes(), b"0"]).collect();
+    let commands: Vec<_> =
+        arguments.iter().map(|each| rushkv_commands::resolve_command(each).unwrap()).collect();
+    for expected_count in [2, 4] {
+        engine.remember_scripts(&commands);
+        let digests = sources.iter().map(|source| sha1_smol::Sha1::from(source).digest().to_string());
+        assert_eq!(
+            digests.filter_map(|digest| engine.find_source(digest.as_bytes())).count(),
+            expected_count
+        );
+    }
+}

@@ -70,7 +70,9 @@ impl Server {
         {
             return Continue(());
         }
-        let result = match !sees_pending && is_plain_read(request) {
+        // A request that a job has parsed is too long for a backup, even for the inspection of its keys.
+        let is_long = request.buffer.is_some_and(|buffer| buffer.get_commands().is_some());
+        let result = match !sees_pending && !is_long && is_plain_read(request) {
             true => self.read_backup_cache(host, request),
             false => Err(DeclineReason::NeedsPrimary),
         };

@@ -164,6 +164,7 @@ impl Server {
         };
         let partition = get_partition(slot, partition_count);
         if self.hot_keys.should_sample()
+            && self.parsed_request.is_none()
             && let Some(key) = submission.commands.iter().flat_map(Command::get_keys).next()
         {
             self.hot_keys.record_sample(self.now, partition, key);

@@ -670,7 +670,7 @@ impl Server {
         if parked.can_block() && !connection.is_native {
             connection.barrier = Barrier::BlockingCommand;
         }
-        request.commands.iter().for_each(|&command| self.scripts.remember_script(command));
+        self.scripts.remember_scripts(request.commands);
         parked.yield_to_lighter_connections(connection.parked_bytes, self.settings.reply_timeout);
         if request.is_unrepeatable() {
             connection.resend_risk.record_write();
