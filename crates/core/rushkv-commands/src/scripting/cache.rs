@@ -32,6 +32,8 @@ pub(super) struct Script {
     pub(super) shebang_length: usize,
     pub(super) has_no_writes_flag: bool,
     pub(super) may_publish: bool,
+    /// See [`estimate_jump_work`].
+    pub(super) jump_work: u64,
 }
 
 impl Script {
@@ -45,14 +47,31 @@ impl Script {
             has_no_writes_flag = parse_shebang(&source[2..shebang_length])?;
         }
         let (digest, may_publish) = (compute_digest(source), super::publishers::may_publish(source));
-        Ok(Self { digest, source: source.into(), shebang_length, has_no_writes_flag, may_publish })
+        Ok(Self {
+            digest,
+            source: source.into(),
+            shebang_length,
+            has_no_writes_flag,
+            may_publish,
+            jump_work: estimate_jump_work(source),
+        })
     }
 }
 
 /// Words in comments and strings count too.
-fn check_jump_keyword_count(source: &[u8]) -> Result<(), CommandError> {
+fn count_jump_keywords(source: &[u8]) -> usize {
     let words = source.split(|&byte| !byte.is_ascii_alphanumeric() && byte != b'_');
-    match words.filter(|word| JUMP_KEYWORDS.contains(word)).count() {
+    words.filter(|word| JUMP_KEYWORDS.contains(word)).count()
+}
+
+/// Returns the work units for the quadratic part of the compilation of `source`. The most is half of the event loop's limit.
+pub(super) fn estimate_jump_work(source: &[u8]) -> u64 {
+    let keyword_count = count_jump_keywords(&source[..source.len().min(MAX_SOURCE_BYTES)]);
+    (keyword_count.min(MAX_JUMP_KEYWORD_COUNT).pow(2) / (MAX_JUMP_KEYWORD_COUNT / 2)) as u64
+}
+
+fn check_jump_keyword_count(source: &[u8]) -> Result<(), CommandError> {
+    match count_jump_keywords(source) {
         ..=MAX_JUMP_KEYWORD_COUNT => Ok(()),
         keyword_count => Err(CommandError::from(format!(
             "ERR script has {keyword_count} of the words 'and', 'or', 'elseif' and 'break', which exceeds the limit of {MAX_JUMP_KEYWORD_COUNT}"

@@ -27,7 +27,7 @@ use rushkv_resp::ReplyWriter;
 use rushkv_types::compute_slot;
 
 pub use self::budget::{MAX_SCRIPT_INSTRUCTIONS, MAX_SCRIPT_MEMORY_BYTES};
-use self::cache::{Script, ScriptCache, compute_digest};
+use self::cache::{Script, ScriptCache, compute_digest, estimate_jump_work};
 pub use self::calls::is_key_permitted;
 use self::calls::{CallPermissions, Session};
 pub(crate) use self::conversion::convert_result_to_resp2;
@@ -168,6 +168,7 @@ impl ScriptEngine {
             {
                 self.remember_script(command);
                 byte_count += source.len() + COMPILATION_OVERHEAD_BYTES;
+                byte_count += estimate_jump_work(source) as usize * SOURCE_BYTES_PER_WORK_UNIT;
             }
         }
     }
@@ -249,10 +250,15 @@ fn run_script(
     let script = if has_digest {
         let script = engine.cache.borrow_mut().find_by_digest(arguments[1]).ok_or(NO_SCRIPT_ERROR)?;
         charge_source(&script.source)?;
+        context.view.charge_work(script.jump_work)?;
         script
     } else {
         charge_source(arguments[1])?;
-        engine.load_script(arguments[1], false)?
+        let script = engine.cache.borrow_mut().find_by_source(arguments[1], false);
+        let jump_work =
+            script.as_ref().map_or_else(|| estimate_jump_work(arguments[1]), |each| each.jump_work);
+        context.view.charge_work(jump_work)?;
+        script.map_or_else(|| engine.load_script(arguments[1], false), Ok)?
     };
     let slot = keys.first().map_or(context.script_slot, |key| ScriptSlot::Only(compute_slot(key)));
     let permissions = CallPermissions {

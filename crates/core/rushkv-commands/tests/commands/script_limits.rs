@@ -198,3 +198,13 @@ fn waiting_request_compiles_only_its_first_new_scripts() {
         );
     }
 }
+
+#[test]
+fn quadratic_compilations_move_a_transaction_to_a_job() {
+    let mut partition = Partition::default();
+    partition.work_limit = Some(16_384);
+    let lines = [0, 1].map(|index| format!("EVAL_RO return({index}){} 0", "or(1)".repeat(4_096)));
+    assert_eq!((partition.run_line(&lines[0]).as_str(), partition.round_count), (":0", 0));
+    let lines = lines.each_ref().map(String::as_str);
+    assert_eq!((partition.run_lines(&lines, &[]).as_str(), partition.round_count), ("*2 :0 :1", 1));
+}
