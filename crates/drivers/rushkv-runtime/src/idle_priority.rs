@@ -4,6 +4,9 @@
 //! event loop on the core of another one. A core that runs only `SCHED_IDLE` threads counts as idle. On saturated
 //! cores such a thread gets almost no time, so a watchdog thread then returns all of them to the normal class for a
 //! while. The measurements are in `journal/background-priority.md`.
+//!
+//! Their I/O keeps its class. A busy device serves no request of the idle class for up to 10 s, and a sync of the log waits
+//! for such a request if it writes the same block of metadata.
 
 use std::collections::BTreeMap;
 use std::marker::PhantomData;
@@ -18,6 +21,12 @@ const CHECK_INTERVAL: Duration = Duration::from_millis(50);
 const MIN_CPU_TIME: Duration = Duration::from_micros(500);
 /// How long all threads stay in the normal class after one was starved.
 const SUSPENSION_DURATION: Duration = Duration::from_millis(500);
+
+/// The definitions of `linux/ioprio.h`.
+const IOPRIO_WHO_PROCESS: libc::c_int = 1;
+const IOPRIO_CLASS_SHIFT: u32 = 13;
+const IOPRIO_CLASS_NONE: libc::c_long = 0;
+const IOPRIO_CLASS_BE: libc::c_long = 2;
 
 type ThreadId = libc::pid_t;
 
@@ -140,8 +149,28 @@ fn read_runnable_cpu_time(thread_id: ThreadId) -> Option<Duration> {
     Some(Duration::from_nanos(nanoseconds.unwrap_or(0)))
 }
 
-/// Sets the class of a thread, or of the calling thread for 0. Its nice value is kept.
+fn read_io_priority(thread_id: ThreadId) -> libc::c_long {
+    // SAFETY: the call takes only integers.
+    unsafe { libc::syscall(libc::SYS_ioprio_get, IOPRIO_WHO_PROCESS, thread_id) }
+}
+
+/// Makes the I/O priority of a thread explicit. Linux otherwise derives it from the scheduling class and the nice value.
+fn keep_io_priority(thread_id: ThreadId) {
+    let mut priority = read_io_priority(thread_id);
+    if priority >> IOPRIO_CLASS_SHIFT == IOPRIO_CLASS_NONE {
+        // SAFETY: the call takes only integers.
+        let nice_value = unsafe { libc::getpriority(libc::PRIO_PROCESS, thread_id as libc::id_t) };
+        priority = (IOPRIO_CLASS_BE << IOPRIO_CLASS_SHIFT) | libc::c_long::from((nice_value + 20) / 5);
+    }
+    // SAFETY: the call takes only integers. A failure leaves the priority unchanged.
+    unsafe { libc::syscall(libc::SYS_ioprio_set, IOPRIO_WHO_PROCESS, thread_id, priority) };
+}
+
+/// Sets the class of a thread, or of the calling thread for 0. Its nice value and its I/O priority are kept.
 fn set_policy(thread_id: ThreadId, policy: libc::c_int) -> io::Result<()> {
+    if policy == libc::SCHED_IDLE {
+        keep_io_priority(thread_id);
+    }
     // SAFETY: the pointer refers to a whole `sched_param`.
     match unsafe { libc::sched_setscheduler(thread_id, policy, &libc::sched_param { sched_priority: 0 }) } {
         0 => Ok(()),
@@ -159,6 +188,15 @@ mod tests {
         let samples_ms = [Some(10), Some(20), None, Some(20), Some(20)];
         let results = samples_ms.map(|sample| state.detect_starvation(|_| sample.map(Duration::from_millis)));
         assert_eq!(results, [false, false, false, false, true]);
+    }
+
+    #[test]
+    fn idle_thread_keeps_the_best_effort_class_for_its_io() {
+        let read_io_class = || {
+            set_policy(0, libc::SCHED_IDLE).unwrap();
+            read_io_priority(0) >> IOPRIO_CLASS_SHIFT
+        };
+        assert_eq!(thread::spawn(read_io_class).join().unwrap(), IOPRIO_CLASS_BE);
     }
 
     #[test]

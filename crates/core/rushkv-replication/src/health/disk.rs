@@ -5,11 +5,17 @@
 
 use rushkv_types::Duration;
 
+use super::classifier::{Baseline, Health, classify_resource};
 use super::window::LatencyWindow;
 use crate::clock::RunTime;
 
 /// A disk whose writes take less than this is never an outlier.
 pub(crate) const HARMLESS_DISK_LATENCY: Duration = Duration::from_millis(15);
+/// A disk is slow once each of its writes has been an outlier for this long. Its floor needs twice as long to rise.
+const MIN_OUTLIER_DURATION: Duration = Duration::from_millis(250);
+/// A stall of all disks counts up to this length, and is forgotten within this multiple of its length.
+const MAX_COMMON_STALL: Duration = Duration::from_secs(2);
+const COMMON_STALL_LIFETIME_FACTOR: u32 = 8;
 /// Jobs are overdue when some have been pending for this long without interruption.
 const JOB_TIMEOUT: Duration = Duration::from_millis(50);
 /// The time between the sync of a log write and the next probe record.
@@ -18,7 +24,14 @@ const PROBE_INTERVAL: Duration = Duration::from_millis(100);
 #[derive(Default)]
 pub(crate) struct DiskMonitor {
     pub window: LatencyWindow,
+    /// The same latencies without the estimated share of long turns. They only pace the log, and are not comparable between servers.
+    pub sync_costs: LatencyWindow,
     synced_at: RunTime,
+    /// The latest time at which the latest write was no outlier among those of the peers.
+    normal_at: RunTime,
+    /// The longest recent stall that the disks of all peers have shared, and its end.
+    common_stall: Duration,
+    common_stall_at: RunTime,
     busy_since: Option<RunTime>,
     /// A status request waits for the sync of a log write.
     pub is_sync_awaited: bool,
@@ -29,6 +42,30 @@ impl DiskMonitor {
         self.window.record_sample(latency, now);
         self.synced_at = now;
         self.is_sync_awaited = false;
+    }
+
+    /// Returns the health of the disk. `baseline` describes the present and the floor the past, so the floor alone would make
+    /// an outlier of the last disk to recover from a common slowdown.
+    pub fn classify_disk(&mut self, baseline: Baseline, now: RunTime) -> Health {
+        if self.window.get_latest() <= Some(baseline.max_floor) {
+            self.normal_at = now;
+        }
+        match classify_resource(&self.window, baseline, now) {
+            Health::Slow if now - self.normal_at < MIN_OUTLIER_DURATION => Health::Healthy,
+            health => health,
+        }
+    }
+
+    /// Records that the disks of all peers are stalled, so that the age of the pending write is normal.
+    pub fn record_common_stall(&mut self, now: RunTime) {
+        let duration = self.window.get_pending_duration(now).min(MAX_COMMON_STALL);
+        if duration > self.get_common_stall(now) {
+            (self.common_stall, self.common_stall_at) = (duration, now);
+        }
+    }
+
+    pub fn get_common_stall(&self, now: RunTime) -> Duration {
+        self.common_stall.saturating_sub((now - self.common_stall_at) / COMMON_STALL_LIFETIME_FACTOR)
     }
 
     /// Records whether any storage job other than a log write is pending.

@@ -110,6 +110,15 @@ impl Context {
         (second_peak * 2).min(self.settings.timeouts.max_failure_timeout * 2)
     }
 
+    /// Returns the least timeout of any peer, from the recent latency of most disks. The backlog of such a stall reaches all servers
+    /// at once, and lengthens their turns faster than the timeouts follow. Requests have just waited for as long anyway.
+    fn compute_backlog_timeout(&self) -> Duration {
+        let (now, disk) = (self.get_run_time(), &self.health.disk);
+        // The reports of idle peers are outdated, but the local peak decays.
+        let local_peak = disk.window.get_peak(now).max(disk.get_common_stall(now));
+        (self.health.common_disk_timeout / 2).min(local_peak).min(self.settings.timeouts.max_failure_timeout)
+    }
+
     /// Returns the upper bound of the timeouts on a fast network.
     pub fn get_max_timeout(&self) -> Duration {
         self.settings.timeouts.max_failure_timeout
@@ -136,7 +145,7 @@ impl Context {
         let floors = windows.map(|window| window.get_floor());
         let floor = compute_median(floors.clone());
         self.health.common_timeout = compute_common_timeout(floor, tail, timeouts);
-        self.log.pacer.update_pause(floor, self.health.disk.window.get_floor());
+        self.log.pacer.update_pause(floor, self.health.disk.sync_costs.get_floor());
         match compute_max_floor(floors, timeouts.max_failure_timeout) {
             max_floor if max_floor > timeouts.max_failure_timeout => {
                 max_floor.min(self.compute_max_server_floor())
@@ -178,18 +187,26 @@ impl Context {
             .map(|report| report.disk_peak_ms.max(report.disk_latency_ms));
         let median_peak =
             compute_median(peaks_ms.map(|milliseconds| Duration::from_millis(milliseconds.into())));
-        self.health.common_disk_timeout = median_peak * 2;
         let latencies_ms =
             reports.map(|report| report.disk_latency_ms).filter(|&milliseconds| milliseconds > 0);
-        let timeout =
-            (self.get_max_timeout().max(self.health.common_disk_timeout) * 2).min(MAX_STALL_TIMEOUT);
+        // A report shows at most 255 ms, so the local disk measures a longer stall of all disks.
+        if latencies_ms.clone().min() == Some(u8::MAX) {
+            self.health.disk.record_common_stall(now);
+        }
+        let common_disk_timeout = median_peak.max(self.health.disk.get_common_stall(now)) * 2;
+        self.health.common_disk_timeout = common_disk_timeout;
+        let timeout = (self.get_max_timeout().max(common_disk_timeout) * 2)
+            .min(MAX_STALL_TIMEOUT)
+            .max(common_disk_timeout);
         // Without a comparison, only a disk that counts as stalled is slow.
         let harmless_floor = if latencies_ms.clone().next().is_some() { Duration::ZERO } else { timeout };
         let latencies = latencies_ms.map(|milliseconds| Duration::from_millis(milliseconds.into()));
-        let max_floor = compute_max_floor(latencies, harmless_floor.max(HARMLESS_DISK_LATENCY));
+        // The long turns of a saturated server delay its completions, whatever the disk does.
+        let harmless_latency = HARMLESS_DISK_LATENCY * self.health.saturation.get_tolerance_factor(now);
+        let max_floor = compute_max_floor(latencies, harmless_floor.max(harmless_latency));
         let oldest_unsynced = self.log.get_oldest_unsynced();
         self.health.disk.window.pending_since = oldest_unsynced.map(|(_, started_at)| started_at);
-        let disk_health = classify_resource(&self.health.disk.window, Baseline { timeout, max_floor }, now);
+        let disk_health = self.health.disk.classify_disk(Baseline { timeout, max_floor }, now);
         if self.health.disk.needs_probe(max_floor, now)
             && self.health.failure.is_none()
             && oldest_unsynced.is_none()
@@ -199,10 +216,11 @@ impl Context {
         }
         let is_engine_stalled = self.detect_stalled_engine();
         let is_starved = self.health.is_excluded && self.health.starvation.get_deficit().is_some();
+        let is_log_late = oldest_unsynced.is_some_and(|(batch, _)| batch <= self.log.late_batch);
         let is_unfit = disk_health != Health::Healthy
             || is_engine_stalled
             || is_starved
-            || oldest_unsynced.is_some_and(|(batch, _)| batch <= self.log.late_batch)
+            || is_log_late
             || self.health.is_stopping
             || self.health.failure.is_some()
             || self.log.file.is_out_of_space()
@@ -211,7 +229,7 @@ impl Context {
         if is_unfit == self.health.unfit_since.is_some() {
             return false;
         }
-        tracing::info!(is_unfit, ?disk_health, is_engine_stalled, is_starved, "fitness changed");
+        tracing::info!(is_unfit, ?disk_health, is_log_late, is_engine_stalled, is_starved, "fitness changed");
         if is_engine_stalled {
             self.count_event("replication_engine_stalled");
         }
@@ -241,11 +259,12 @@ impl Context {
         let has_local_stall_cause =
             self.health.saturation.is_saturated(now) || self.has_recent_manager_failure();
         let sparse_timeout = self.compute_sparse_timeout();
+        let backlog_timeout = self.compute_backlog_timeout();
         for position in 0..self.peers.linked.len() {
             let index = self.peers.linked[position];
             let monitor = &self.peers[index].monitor;
             let min_timeout = if monitor.is_sparse() { sparse_timeout } else { Duration::ZERO };
-            let timeout = self.compute_peer_timeout(monitor).max(min_timeout);
+            let timeout = self.compute_peer_timeout(monitor).max(min_timeout).max(backlog_timeout);
             let probe_timeout = timeout.min(self.compute_confirmation_timeout(monitor).unwrap_or(timeout));
             // A peer that has not been measured may have to receive its map, and to connect.
             let allowance = match monitor.window.get_latest() {
@@ -272,7 +291,7 @@ impl Context {
             }
             peer.health = if peer.is_current { monitor.record.health } else { Health::Unreachable };
             if peer.health != previous {
-                tracing::debug!(address = peer.address, health = ?peer.health, ?timeout, "the health of a peer changed");
+                tracing::debug!(address = peer.address, health = ?peer.health, ?timeout, has_late_entry = peer.monitor.late_entry.is_some(), report = ?peer.monitor.report, "the health of a peer changed");
                 has_changes = true;
             }
             let has_become_silent = peer.is_current

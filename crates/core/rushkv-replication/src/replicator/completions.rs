@@ -37,11 +37,9 @@ impl Replicator {
         let now = context.get_run_time();
         while let Some(latency) = context.log.pop_synced_latency(now) {
             context.log.pacer.record_sync(context.clock.now);
-            // The long turns of a saturated server delay its completions, whatever the disk does.
-            context
-                .health
-                .disk
-                .record_latency(latency / context.health.saturation.get_tolerance_factor(now), now);
+            context.health.disk.record_latency(latency, now);
+            let sync_cost = latency / context.health.saturation.get_tolerance_factor(now);
+            context.health.disk.sync_costs.record_floor_sample(sync_cost, now);
             if latency <= context.settings.timeouts.max_failure_timeout {
                 context.copies.record_log_latency(latency);
             }

@@ -243,12 +243,27 @@ fn disks_that_become_slow_together_make_no_server_unfit() {
 }
 
 #[test]
+fn last_disk_to_recover_from_a_common_slowdown_is_not_slow() {
+    run_script(|script| {
+        script.set_load_enabled(true);
+        script.run_for(2_000);
+        for (member, duration_ms) in script.get_members().into_iter().zip([3_000, 3_000, 3_100]) {
+            script.inject_fault(&[member], FaultKind::SlowDiskMs(40), duration_ms);
+        }
+        script.run_for(4_000);
+        assert_eq!(script.count_probe("replication_disk_slow"), 0);
+    });
+}
+
+#[test]
 fn stall_of_a_shared_device_changes_no_configuration() {
     run_script(|script| {
         script.set_load_enabled(true);
         script.run_for(2_000);
         let epoch = script.get_configuration().epoch;
-        for durations_ms in [[400, 300, 300], [100, 100, 170], [170, 100, 100]] {
+        for durations_ms in
+            [[400, 300, 300], [100, 100, 170], [170, 100, 100], [1_800, 1_400, 1_400], [700, 700, 1_500]]
+        {
             for (member, duration_ms) in script.get_members().into_iter().zip(durations_ms) {
                 script.inject_fault(&[member], FaultKind::StallDisk, duration_ms);
             }

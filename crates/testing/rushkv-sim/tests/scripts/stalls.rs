@@ -35,6 +35,22 @@ fn single_stall_does_not_lengthen_the_next_failover() {
 }
 
 #[test]
+fn stall_of_all_disks_lengthens_the_timeout_of_peers_for_some_seconds() {
+    for (delay_ms, freeze_ms, has_failover) in [(0, 70, false), (0, 200, true), (8_000, 70, true)] {
+        run_script(|script| {
+            script.set_load_enabled(true);
+            script.run_for(1_000);
+            script.inject_fault(&script.get_members(), FaultKind::StallDisk, 200);
+            script.run_for(250 + delay_ms);
+            script.inject_fault(&[script.get_primary()], FaultKind::Freeze, freeze_ms);
+            script.run_for(300);
+            let failover_count = script.count_probe("replication_failover_proposed");
+            assert_eq!(failover_count > 0, has_failover, "a freeze of {freeze_ms} ms after {delay_ms} ms");
+        });
+    }
+}
+
+#[test]
 fn recurring_stalls_raise_the_timeout_above_a_stall_of_twice_their_length() {
     run_script(|script| {
         script.set_load_enabled(true);
@@ -175,6 +191,21 @@ fn saturated_primary_loses_its_role_if_it_is_silent_or_receives_nothing() {
             }
             let outage_ms = script.wait_until(|script| script.get_primary() != primary);
             assert!(outage_ms <= max_outage_ms, "the failover took {outage_ms} ms");
+        });
+    }
+}
+
+#[test]
+fn disk_is_compared_with_the_real_latencies_of_saturated_peers() {
+    for (peer_delay_ms, is_slow) in [(30, false), (3, true)] {
+        run_adjusted_script(use_slow_servers, |script| {
+            let [primary, first, second] = script.get_members();
+            saturate_server(script, primary);
+            script.inject_fault(&[primary, first], FaultKind::SlowDiskMs(peer_delay_ms), 9_000);
+            script.inject_fault(&[second], FaultKind::SlowDiskMs(60), 9_000);
+            (0..10).for_each(|_| saturate_server(script, primary));
+            let slow_count = script.count_probe("replication_disk_slow");
+            assert_eq!(slow_count > 0, is_slow, "with peers that take {peer_delay_ms} ms");
         });
     }
 }
