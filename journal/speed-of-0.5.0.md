@@ -65,7 +65,7 @@ after about 40 minutes (extrapolated), unless each server has a device of its ow
 |---|---|---|
 | 5 ms with the customer's data, for 30 minutes | The reads of large collections, on a device that three servers share | Above. The attempt to remove them [was undone](member-filters.md#why-they-were-removed) |
 | Half the time for the bulk load | Its CPU time alone is 73 s of nine cores, and no function has over 8% of it | Profiles of the phases of strings and of collections |
-| No failover in it | A shared disk that stalls one server's log for longer than the others' | [The causes that were found](bugs/0.4.0-U2-false-failovers-under-load.md) leave as many as before |
+| No failover in it | A shared disk that stalls one server's log for longer than the others' | [The causes that were found](bugs/0.4.0-U2-false-failovers-under-load.md) left as many as before. [Five more](bugs/0.4.0-U2-busy-shared-disk.md) were fixed later |
 | A freeze of 50 ms and 30,000 requests | The timeout and the change take about 55 ms on shared cores, and five servers work off the backlog slowly | The table above |
 | 5 ms at 850,000 ops/s, and a goodput of 2,200,000 | [A flat profile](cache-misses.md#what-stands-in-the-way), and ordered replies during role swaps | No function of a loop has over 3.3% |
 

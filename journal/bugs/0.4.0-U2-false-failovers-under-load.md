@@ -46,11 +46,9 @@ A freeze or a crash is detected as quickly as before. A saturated server that on
 
 ## Still open
 
-**On a machine with faster cores, the bulk load of `peak-10x.json` has as many failovers as 0.4.0:** 213 to 315 against 71 to 381. A third of its log writes took over 2 ms there, so the earlier guess is probably right for it;
-no logs were kept. The bulk load of `peak.json` had none in nine runs there, and 0.4.0 had thousands of evictions in one of nine.
+On a machine with faster cores, the bulk load of `peak-10x.json` then had as many failovers as 0.4.0: 213 to 315 against 71 to 381. [Its shared disk](0.4.0-U2-busy-shared-disk.md) has an entry of its own.
+The bulk load of `peak.json` had none in nine runs there, and 0.4.0 had thousands of evictions in one of nine.
 
 A bulk load of 15 GB into each of three servers on one disk still had 168 evictions and 71 failovers, against 226 and 72 with 0.4.0. In its logs, a server declared itself unfit for 65 ms while its disk counted as healthy. A saturated device causes evictions too.
 
 A loop that gets no core at all for the timeout looks like a frozen one, and loses its roles. One trial of a freeze had such a pause of 53 ms, of unknown origin. The false failovers on 300 machines were not measured again.
-
-**The question for a 32-core machine:** which verdict starts each failover of that bulk load, and what was the accused server doing?
