@@ -9,6 +9,7 @@ use std::rc::Rc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicIsize, AtomicU64, AtomicUsize};
 use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
 
 use rushkv_session::{ConnectionMemory, MEMORY_WAIT_TIMEOUT, Pressure};
 use tokio::sync::{Notify, Semaphore, SemaphorePermit};
@@ -21,6 +22,8 @@ use super::socket::CHUNK_BYTES;
 
 /// A thread changes the shared total only in steps of at least this size, so that small requests write no shared cache line.
 const MIN_PUBLISHED_BYTES: usize = 256 << 10;
+/// For this long before connections would be closed, no large reply gets memory. Clients that read thus relieve the pressure in time.
+const DRAIN_DURATION: Duration = Duration::from_millis(1_500);
 /// The value of [`Charge::total_bytes`] once the connection has been closed.
 const CLOSED: usize = usize::MAX;
 
@@ -246,7 +249,12 @@ impl MemoryAccount {
 
     /// Returns the size of the largest reply for which a connection may reserve memory beyond its own limit.
     pub fn get_max_reply_bytes(&self) -> usize {
+        let is_draining = || {
+            let deadline = *lock_mutex(&self.budget.shared.admission_deadline);
+            deadline.is_some_and(|deadline| (deadline - DRAIN_DURATION..deadline).contains(&Instant::now()))
+        };
         match self.get_pressure() {
+            Pressure::High if is_draining() => 0,
             Pressure::High => self.get_memory().get_spare_bytes(3, 4),
             _ => usize::MAX,
         }

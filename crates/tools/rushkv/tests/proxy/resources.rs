@@ -143,6 +143,22 @@ fn clients_that_do_not_read_share_one_budget_on_all_threads() {
 }
 
 #[test]
+fn clients_that_keep_reading_large_replies_are_not_closed() {
+    let cluster = start_memory_cluster();
+    let (proxy, read_count) = (start_loaded_proxy(&cluster, 4), 10);
+    std::thread::scope(|scope| {
+        for mut client in (0..48).map(|_| send_reads(&proxy, read_count)) {
+            scope.spawn(move || {
+                for _ in 0..read_count {
+                    std::thread::sleep(Duration::from_millis(350));
+                    read_values(&mut client, 1);
+                }
+            });
+        }
+    });
+}
+
+#[test]
 fn concurrent_large_requests_on_all_threads_close_no_connection() {
     let proxy = Proxy::spawn_process(std::process::Command::new(crate::common::BINARY).args([
         "proxy",
