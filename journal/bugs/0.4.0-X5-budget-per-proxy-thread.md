@@ -6,7 +6,8 @@
   Two threads could see the same spare memory, so the check and the charge of a large request or reply hold a lock.
 - **Tests:** `clients_that_do_not_read_share_one_budget_on_all_threads` and `concurrent_large_requests_on_all_threads_close_no_connection`. Their limit is 400 MiB, and they reached 579 and 594 MiB before (measured).
 - **A regression of that fix:** 48 clients that kept reading values of 4 MB were closed after 2 s. Their replies may fill three quarters of the budget, so the pressure never fell. Large replies now get no memory in the
-  last 1.5 s before connections would be closed. Test: `clients_that_keep_reading_large_replies_are_not_closed`.
+  last 1.5 s before connections would be closed. `valkey-benchmark -t get -r 8 -c 48 -P 8 -n 800` on such values lost its connections in two of two runs without that, and
+  finished in one run with it. `clients_that_keep_reading_large_replies_are_not_closed` has a similar load, but passes without the fix too.
 - **Cost:** a default proxy of four threads applies backpressure at a quarter of the former use. A thread publishes its changes in steps of 256 KiB, so the total is exact only to that size per thread.
   600,000 pipelined small commands took 2.58, 2.55 and 2.29 s of its CPU time before, and 2.33, 2.26 and 2.31 s after (measured alternately on a busy machine).
 - **Rejected,** by reasoning: a quarter of the budget per thread, in which the largest request does not fit, and one atomic addition per charge, which all threads would contend for.
