@@ -120,10 +120,10 @@ The third adds the size from the event loop's attempt and exact blocks for large
 |---|---|---|---|---|---|
 | 48 concurrent `SETRANGE`s of 7 MB | 256 | 309 | | 255, 258 | 207, 213 |
 | 16 concurrent writes of 14 MB | 256 | 336 | 235 | | |
-| The same | 128 | 289 | 220 | | **191** |
+| The same | 128 | 289 | 220 | | **191, 206** |
 | 24 concurrent scripts that write 28 MB | 512 | 648 | 473 | | |
-| 24 concurrent `RESTORE`s | 256 | 250 | 257, 242, 236 | | 217 |
-| Writes of 21 MiB with a failing archive | 256 | 280 | 232, 256 | 262, 245 | 230, 231 |
+| 24 concurrent `RESTORE`s | 256 | 250 | 257, 242, 236 | | 217, 220 |
+| Writes of 21 MiB with a failing archive | 256 | 280 | 232, 256 | 262, 245 | 230, 231, **257** |
 | A standby's backlog of 8 MB per partition | 256 | 291 | 214 | | 213 |
 
 Taking turns did not slow the bursts: the 16 writes took 6.7 s instead of 8.4, and the scripts 8.7 s instead of 23. The load of the machine varied more than that.
