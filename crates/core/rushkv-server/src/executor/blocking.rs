@@ -8,8 +8,8 @@
 //! Unless it blocks again, it then makes the next request of each of its keys ready. `RKV.ONCE` also waits for the hidden
 //! key of its record, which another attempt may write.
 //!
-//! Readers of a stream wait for different ids or groups, so a write makes all of them ready. The first attempt of `XREAD` fixes
-//! each `$`.
+//! Readers of a stream wait for different ids or groups, so a write makes all of them ready. Once a consumer blocks again, so
+//! would the others of its group, which therefore do not run. The first attempt of `XREAD` fixes each `$`.
 //!
 //! Once per [`RECHECK_INTERVAL`], a blocked request asks for a confirmation without losing its position. So no client stays
 //! blocked on a server that has been replaced without learning it.
@@ -18,6 +18,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use rushkv_commands::{AwaitedKeys, BlockingMode, Command, RequestBody, View, read_last_stream_id};
 use rushkv_replication::{Arrival, Route};
+use rushkv_resp::encode_request;
 use rushkv_store::{Call, iter_written_keys};
 use rushkv_types::driver::Host;
 use rushkv_types::{Duration, Instant, PartitionId, Slot};
@@ -40,6 +41,8 @@ struct BlockedRequest {
     /// The arrival whose confirmation the next recheck requires. It was requested at `request.held_since`.
     checked_at: Arrival,
     due_at: Instant,
+    /// See [`encode_group`].
+    group: Option<Vec<u8>>,
 }
 
 /// What a request waits for in a key.
@@ -116,15 +119,24 @@ fn visit_awaited_keys(request: &ParkedRequest, mut visit: impl FnMut(KeyIndex, &
     })
 }
 
+/// Returns the group and the streams of a plain `XREADGROUP`. All requests with one result block under the same condition.
+fn encode_group(command: &Command<'_>) -> Option<Vec<u8>> {
+    let is_plain = command.arguments[0].eq_ignore_ascii_case(b"xreadgroup");
+    let condition = is_plain.then(|| command.get_blocking_condition())??;
+    let mut group = Vec::new();
+    encode_request(&mut group, &[&condition.group_member?[..1], &condition.keys].concat());
+    Some(group)
+}
+
 impl Request<'_> {
     /// Returns the memory that the request takes in the index of blocked requests, or `None` if it cannot block.
     #[inline]
     pub(crate) fn compute_index_bytes(&self) -> Option<usize> {
         let (Operation::Command, [command]) = (self.header.operation, self.commands) else { return None };
         let (keys, record_name) = (command.get_blocking_condition()?.keys, command.build_record_name());
-        Some(
-            keys.iter().copied().chain(record_name.as_deref()).map(|key| INDEX_ENTRY_BYTES + key.len()).sum(),
-        )
+        let keys = keys.iter().copied().chain(record_name.as_deref());
+        let key_bytes: usize = keys.map(|key| INDEX_ENTRY_BYTES + key.len()).sum();
+        Some(key_bytes + encode_group(command).map_or(0, |group| group.len()))
     }
 }
 
@@ -142,7 +154,16 @@ impl BlockedRequests {
         let (checked_at, due_at) =
             (request.header.ready_at, deadline.min(request.held_since + RECHECK_INTERVAL));
         self.by_due_time.insert((due_at, order));
-        self.requests.insert(order, BlockedRequest { request, deadline, checked_at, due_at });
+        let group = request.visit_request(|request| encode_group(&request.commands[0]));
+        self.requests.insert(order, BlockedRequest { request, deadline, checked_at, due_at, group });
+    }
+
+    /// Cancels the attempts of the ready requests that would block like `request`, which has just done so.
+    fn skip_group(&mut self, request: &ParkedRequest) {
+        let group = request.visit_request(|request| encode_group(&request.commands[0]));
+        if let Some(slot) = self.slots.get_mut(&request.header.slot).filter(|_| group.is_some()) {
+            slot.ready.retain(|order| self.requests[order].group != group);
+        }
     }
 
     pub(crate) fn get_request_count(&self) -> usize {
@@ -272,7 +293,9 @@ impl WaitingRequests {
             wait,
             Wait::Keys | Wait::Confirmation(_) | Wait::Output(_) | Wait::Memory(_) | Wait::Clocks
         );
-        if !request.header.has_precedence && wait != Wait::Keys {
+        if wait == Wait::Keys {
+            self.blocked.skip_group(&request);
+        } else if !request.header.has_precedence {
             self.pass_precedence(&request, now);
         }
         self.enqueue_request(wait, request);
@@ -303,8 +326,11 @@ impl Server {
     }
 
     /// Returns the wait of `request`, which has blocked.
-    pub(crate) fn block_request(&mut self, request: &Request<'_>) -> Wait {
+    pub(crate) fn block_request(&mut self, host: &mut dyn Host, request: &Request<'_>) -> Wait {
         let (command, header) = (request.commands[0], &request.header);
+        if header.has_precedence {
+            host.count_event("server_woken_request_blocked");
+        }
         let keys = command.list_unresolved_streams();
         self.waiting.blocked.resolved_frame = None;
         if !keys.is_empty() {

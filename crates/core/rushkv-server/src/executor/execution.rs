@@ -528,7 +528,7 @@ impl Server {
         reply: &mut Vec<u8>,
     ) -> Option<Wait> {
         match self.is_only_publication(request) || self.confirm_read(host, &request.header) {
-            _ if reply.is_empty() => Some(self.block_request(request)),
+            _ if reply.is_empty() => Some(self.block_request(host, request)),
             false => Some(Wait::Confirmation(request.header.partition)),
             true if self.store.has_publications() => {
                 self.finish_publishing_request(host, request, commit_dependency, reply)

@@ -47,6 +47,26 @@ fn entry_reaches_every_reader_and_one_consumer_of_each_group() {
 }
 
 #[test]
+fn entry_causes_one_needless_attempt_for_all_other_consumers_of_a_group() {
+    const CONSUMER_COUNT: u64 = 30;
+    run_script(|script| {
+        let producer = script.open_session(script.get_primary());
+        script.execute_in_session(producer, "XGROUP CREATE {s} g $ MKSTREAM");
+        let consumers: Vec<_> = (0..CONSUMER_COUNT)
+            .map(|index| {
+                block_reader(script, &format!("XREADGROUP GROUP g c{index} COUNT 1 BLOCK 0 STREAMS {{s}} >"))
+            })
+            .collect();
+        script.run_for(100);
+        for (id, consumer) in (1..).zip(consumers) {
+            script.execute_in_session(producer, &format!("XADD {{s}} {id} f value"));
+            assert_eq!(script.read_session_text(consumer), format_read(&format!("{id}-0"), "value"));
+        }
+        assert_eq!(script.count_probe("server_woken_request_blocked"), CONSUMER_COUNT - 1);
+    });
+}
+
+#[test]
 fn blocked_consumer_fails_when_its_group_ends() {
     for command in ["DEL {s}", "PEXPIRE {s} 100", "XGROUP DESTROY {s} g", "RKV.PARTITION 0 FLUSHALL"] {
         let mut script = Script::start_cluster(1, |_| {});
