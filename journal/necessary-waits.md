@@ -62,3 +62,8 @@ A restarted server already receives only the changes since its stored map. But a
 
 A primary keeps the entries for a learner in memory. Pacing delays a write by at most 2 s, so writes that the learner cannot receive in that time exceed any bound. The primary can then stop those writes, exceed
 `--memory`, or start the copy again, and it does the last. Sending the entries from disk would move the bound, but no repair ends while the writes are faster than the learner's link.
+
+## Attempt to refute
+
+A reviewer (a model) refuted no argument, by reading. It found the one on a member's restart without managers too broad for a single graceful restart: the member could tell its primary before its exit that it will never take over,
+and any recovery from two logs then includes a member that has all writes. That was not built.

@@ -3,11 +3,11 @@
 - **Found by** the author (a model) of [the map's list of inactive partitions](0.4.0-A4-recovered-standby-serves-clients.md), which a primary updates asynchronously. If it fails first, or its managers are down, a
   forced recovery from an earlier replica makes the partition active beside the other cluster. Its acknowledged writes are later abandoned.
 - **Fix:** each transfer reply says whether the primary's map contradicts its record. While it does, the standby does not become `Drained`, and an attachment does not continue. A seal waits too, because a
-  late report of the previous activation could otherwise undo an entry that seems to record it. The gate precedes `Drained`, so the existing cancellation after 5 s bounds the pause if the managers are down.
+  late report of the previous activation could otherwise undo an entry that seems to record it. Nothing waits [while the managers are down](0.5.0-switchover-needs-the-managers.md).
 - **Rejected:** a report before the seal commits, which would hide its latency. If a failover discards that seal, the next primary of a partition with an earlier forced recovery deactivates it.
 - **Tests:** the oracle of `standby-swarm` requires the entry before each activation, and failed for 6 of 12 seeds without the fix. The planted bug is `standby_is_drained_before_the_seal_is_in_the_map`.
   `attachment_ends_only_once_the_managers_know_that_the_standby_is_inactive`, `switchover_starts_only_once_the_managers_know_that_the_source_is_active` and `switchover_that_cannot_end_is_cancelled` test the agent.
-- **Cost:** both commands need the managers of the side that stops. A partition's pause gains a heartbeat, a commit of the managers and up to one round trip of the agent. That was not measured on real clusters, whose pause
-  was 397 to 463 ms at a round trip of 80 ms.
+- **Cost:** a partition's pause gains a heartbeat, a commit of the managers and up to one round trip of the agent. On loopback and a busy machine, the median of 18 switchovers rose from 64 to 94 ms (measured, three alternating runs).
+  The pause at a round trip of 80 ms was not measured again.
 - **Open:** an agent of 0.4.0 does not wait, and there is no list before feature version 2. Neither does a promotion wait, because the former cluster's managers may be what has failed:
   `known_issue_supersession_ends_before_the_managers_know_of_it`.

@@ -5,7 +5,6 @@
 
 use std::collections::BTreeSet;
 use std::fmt;
-use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
@@ -196,6 +195,40 @@ pub struct ActivationPoint {
     pub generation: u64,
     /// The side was a standby until that point, so it has no earlier write that the other side lacks.
     pub was_standby: bool,
+    /// None of its writes has an earlier time. It is 0 if release 0.4.0 has activated the side.
+    pub time: WallTime,
+}
+
+/// The times at which the other side may have served writes that this one never copies.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct UncopiedPeriod {
+    /// The first time.
+    pub start: WallTime,
+    /// The last time.
+    pub end: WallTime,
+    /// This side served no client at `start`, so its archive has advanced only as far as the other side had no further write.
+    pub was_inactive: bool,
+}
+
+/// The extension of a [`TransferRequest::Write`]: the time of the other side's activation, if that outranks the replaced record.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TakeoverTime(pub Option<WallTime>);
+
+impl Extension for TakeoverTime {
+    const TAG: &'static str = "takeover-time";
+}
+
+/// The times of a change of a [`ControlRecord`].
+#[derive(Clone, Copy, Debug, Default)]
+pub struct ChangeTimes {
+    /// The time of the partition's last write.
+    pub last_write: WallTime,
+    /// The earliest time that may be the true one.
+    pub earliest: WallTime,
+    /// The latest time that may be the true one.
+    pub latest: WallTime,
+    /// That of the request.
+    pub takeover: TakeoverTime,
 }
 
 /// What a server keeps of the earlier records of a partition. It is stored as an extension of the current one.
@@ -207,8 +240,8 @@ pub struct ControlHistory {
     pub former_records: Vec<ControlRecord>,
     /// The latest forced recovery before the write of the current record.
     pub recovery_epoch: Epoch,
-    /// The times up to the write of the current record at which the other side may have served writes that this one never copies.
-    pub uncopied_period: Option<RangeInclusive<WallTime>>,
+    /// Ends at the write of the current record.
+    pub uncopied_period: Option<UncopiedPeriod>,
 }
 
 impl Extension for ControlHistory {
@@ -219,56 +252,65 @@ impl ControlHistory {
     /// The limit of [`Self::former_records`].
     const MAX_FORMER_RECORD_COUNT: usize = 8;
 
-    /// Returns the start of [`Self::uncopied_period`] if `new` replaces `old`. This side was up to date at `current_time`.
-    fn find_uncopied_start(
+    /// Returns [`Self::uncopied_period`] after `new` has replaced `old`.
+    fn find_uncopied_period(
         &self,
         old: &ControlRecord,
         new: &ControlRecord,
-        current_time: WallTime,
-    ) -> Option<WallTime> {
-        let next_time = current_time.max(old.role.get_position().map_or(0, |position| position.time)) + 1;
-        match (&old.role, &new.role) {
-            (Role::Superseded, _) => {
-                Some(self.uncopied_period.as_ref().map_or(next_time, |period| *period.start()))
-            }
+        times: ChangeTimes,
+    ) -> Option<UncopiedPeriod> {
+        let next_time = times.last_write.max(old.role.get_position().map_or(0, |position| position.time)) + 1;
+        let (start, was_inactive) = match (&old.role, &new.role) {
+            (Role::Superseded, _) => (self.uncopied_period.map_or(next_time, |period| period.start), false),
             (Role::Active(_) | Role::Sealed, Role::Superseded | Role::Empty) => {
+                // The other side was promoted while it was active already, or has release 0.4.0.
                 let has_promotion_time = new.generation > old.generation + MIN_PROMOTION_GENERATIONS;
-                Some(if has_promotion_time { new.generation } else { next_time })
+                (
+                    times.takeover.0.unwrap_or(if has_promotion_time { new.generation } else { next_time }),
+                    false,
+                )
             }
-            (Role::Active(_), _) => None,
+            (Role::Active(_), _) => return None,
             (role, Role::Empty | Role::Active(Activation::Promotion(_))) if !role.is_seeding() => {
-                Some(next_time)
+                (next_time, true)
             }
-            _ => None,
-        }
+            _ => return None,
+        };
+        Some(UncopiedPeriod { start: start.min(times.latest), end: times.latest, was_inactive })
     }
 
-    /// Records that `new` replaces `old` in the entry after `cursor`. This side had all writes of the pair up to `current_time`, and
-    /// no clock has passed `latest_time`.
+    /// Records that `new` replaces `old` in the entry after `cursor`.
     pub fn record_change(
         &mut self,
         (old, new): (Option<&ControlRecord>, &ControlRecord),
         cursor: LogCursor,
-        (current_time, latest_time): (WallTime, WallTime),
+        times: ChangeTimes,
     ) {
         self.recovery_epoch = cursor.recovery_epoch;
         let Some(old) = old else { return };
-        self.uncopied_period = self
-            .find_uncopied_start(old, new, current_time)
-            .map(|start| start.min(latest_time)..=latest_time);
+        self.uncopied_period = self.find_uncopied_period(old, new, times);
         let create_point = |cursor, generation| {
-            Some(ActivationPoint { cursor, generation, was_standby: old.role != Role::Sealed })
+            Some(ActivationPoint {
+                cursor,
+                generation,
+                was_standby: old.role != Role::Sealed,
+                time: times.earliest,
+            })
         };
         self.activation = match (&old.role, &new.role) {
             (_, role) if !role.is_source() && *role != Role::Superseded => None,
             // Release 0.4.0 stores no history.
             (&Role::Active(Activation::Switchover(cursor)), _) => {
-                self.activation.or(create_point(cursor, old.generation))
+                let point =
+                    create_point(cursor, old.generation).map(|point| ActivationPoint { time: 0, ..point });
+                self.activation.or(point)
             }
             // The other side still lacks the writes that preceded the supersession.
-            (Role::Superseded, Role::Active(_)) => {
-                self.activation.map(|point| ActivationPoint { generation: new.generation, ..point })
-            }
+            (Role::Superseded, Role::Active(_)) => self.activation.map(|point| ActivationPoint {
+                generation: new.generation,
+                time: times.earliest,
+                ..point
+            }),
             (role, Role::Active(_)) if !matches!(role, Role::Active(_)) => {
                 create_point(cursor, new.generation)
             }
@@ -291,7 +333,8 @@ pub struct TransferDetails {
     pub has_full_disk: bool,
     /// The data has only the requested [`PayloadRange`] of this payload.
     pub whole_payload: Option<UploadId>,
-    /// The record is active, sealed or empty, and [`InactivePartitions`] still says the opposite.
+    /// The record is active, sealed or empty, and [`InactivePartitions`] still says the opposite. A server that has lost its
+    /// managers does not report that, so that a region without them can be evacuated.
     pub is_map_outdated: bool,
 }
 

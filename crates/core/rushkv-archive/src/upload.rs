@@ -5,13 +5,14 @@ use std::ops::RangeInclusive;
 use rushkv_replication::RetainedLog;
 use rushkv_store::{PageCursor, Reservation, StoredProgress, read_stored_progress};
 use rushkv_types::retention::{LogCursor, LogGap};
+use rushkv_types::standby::UncopiedPeriod;
 use rushkv_types::storage::{Engine, SnapshotId, StorageResult};
 use rushkv_types::{ReplicaId, Slot, Version, WallTime};
 
 use crate::encoding::put_value;
 use crate::{
-    ArchiveResult, Exclusion, ExclusionCause, Generation, LogName, ObjectStore, PartitionDirectory,
-    SnapshotName,
+    ArchiveProgress, ArchiveResult, Exclusion, ExclusionCause, Generation, LogName, ObjectStore,
+    PartitionDirectory, SnapshotName,
 };
 
 /// The value of a snapshot's object: the slots of the keys in each page.
@@ -46,8 +47,8 @@ pub fn upload_log(
         Exclusion { cause: ExclusionCause::Seeding, start, end: max_time.max(start) }
             .upload_object(store, directory)?;
     }
-    for (start, end) in reader.uncopied_periods.drain(..).map(RangeInclusive::into_inner) {
-        Exclusion { cause: ExclusionCause::Uncopied, start, end }.upload_object(store, directory)?;
+    for period in &reader.uncopied_periods {
+        exclude_period(store, (directory, generation), start.entry.version, *period)?;
     }
     let name = LogName {
         generation,
@@ -58,6 +59,24 @@ pub fn upload_log(
     };
     let byte_count = put_value(store, &directory.format_log(&name), reader.writes)?;
     Ok(Ok(Some(LogName { byte_count, ..name })))
+}
+
+/// Excludes `period`, which an entry after `version` has ended.
+fn exclude_period(
+    store: &dyn ObjectStore,
+    (directory, generation): (PartitionDirectory, Generation),
+    version: Version,
+    UncopiedPeriod { mut start, end, was_inactive }: UncopiedPeriod,
+) -> ArchiveResult<()> {
+    // Only the marks show for how long an idle partition has been up to date.
+    if was_inactive
+        && let (progress, _) = ArchiveProgress::read_cluster(store, directory.cluster)?
+        && let Some((time, marked_version)) = progress.find_mark(directory.partition, generation)
+        && marked_version <= version
+    {
+        start = start.max(time + 1).min(end);
+    }
+    Exclusion { cause: ExclusionCause::Uncopied, start, end }.upload_object(store, directory)
 }
 
 /// The upload of one engine snapshot, page by page.

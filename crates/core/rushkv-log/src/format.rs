@@ -33,6 +33,11 @@ pub(crate) fn parse_segment_name(name: &str) -> Option<SegmentId> {
     (format_segment_name(segment) == name).then_some(segment)
 }
 
+/// Returns whether `name` is that of a segment's file.
+pub fn is_segment_name(name: &str) -> bool {
+    parse_segment_name(name).is_some()
+}
+
 /// Identifies a batch and says where it is stored.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct BatchLocation {

@@ -25,7 +25,7 @@ mod writer;
 
 use serde::{Deserialize, Serialize};
 
-pub use format::{SECTOR_BYTES, edit_batch};
+pub use format::{SECTOR_BYTES, edit_batch, is_segment_name};
 pub use replay::{Replay, replay_log, visit_intact_records};
 pub use writer::{Log, LogCompletion};
 

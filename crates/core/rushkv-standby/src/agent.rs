@@ -485,7 +485,7 @@ impl Agent {
     /// Returns the request that continues `write`, of whose payload the server has `offset` bytes.
     fn encode_write(
         &self,
-        Write { expected, record, payload, .. }: &Write,
+        Write { expected, record, payload, takeover_time, .. }: &Write,
         offset: usize,
         limit: &ReadLimit,
     ) -> Vec<u8> {
@@ -503,11 +503,8 @@ impl Agent {
                 }
             }
         };
-        encode_message(&TransferRequest::Write {
-            expected: expected.clone(),
-            record: record.clone(),
-            payload,
-        })
+        let request = TransferRequest::Write { expected: expected.clone(), record: record.clone(), payload };
+        encode_extended(&request, takeover_time)
     }
 
     /// Processes the encoded RESP reply to the call of `partition`, or the reason for which there is none.

@@ -1,10 +1,11 @@
 //! The rules that give the next record of a side. Each must be safe although the statuses may be outdated: only the record that a
 //! write replaces is known to be current.
 
+use rushkv_types::WallTime;
 use rushkv_types::retention::{LogCursor, LogGap};
 use rushkv_types::standby::{
-    Activation, ControlRecord, Location, MIN_PROMOTION_GENERATIONS, ReplicaPosition, Role, TransferData,
-    TransferStatus,
+    Activation, ControlRecord, Location, MIN_PROMOTION_GENERATIONS, ReplicaPosition, Role, TakeoverTime,
+    TransferData, TransferStatus,
 };
 
 use crate::{PairState, PairStatus, Replacement, Side};
@@ -18,6 +19,7 @@ pub(crate) struct Write {
     pub expected: Option<ControlRecord>,
     pub record: ControlRecord,
     pub payload: Option<Vec<u8>>,
+    pub takeover_time: TakeoverTime,
 }
 
 /// The next action for a partition.
@@ -35,6 +37,13 @@ impl From<Write> for Step {
 }
 
 impl PairStatus {
+    /// Returns the time at which the other side has become active, if that is known and outranks `side`, which still claims the partition.
+    fn find_takeover_time(&self, side: Side) -> Option<WallTime> {
+        let record = self.find_record(side).filter(|record| record.role.is_source())?;
+        let point = self.get_status(side.get_other())?.details.history.activation?;
+        (point.generation > record.generation && point.time > 0).then_some(point.time)
+    }
+
     fn build_write(&self, side: Side, generation: u64, role: Role) -> Option<Write> {
         let expected = self.get_status(side)?.record.clone();
         let peer = match self.get_status(side.get_other()) {
@@ -47,6 +56,7 @@ impl PairStatus {
             expected,
             record: ControlRecord { sequence, generation, peer, role },
             payload: None,
+            takeover_time: TakeoverTime(self.find_takeover_time(side)),
         })
     }
 
@@ -68,7 +78,7 @@ impl PairStatus {
         };
         match (&target.role, &source.role) {
             _ if let Some(cursor) = self.find_switchover_cursor() => {
-                let time = self.get_status(source_side)?.wall_time;
+                let time = self.find_takeover_time(side).unwrap_or(self.get_status(source_side)?.wall_time);
                 write(source.generation, Role::Following(ReplicaPosition { cursor, time }))
             }
             (Role::Active(_) | Role::Sealed, _) => write(source.generation, Role::Superseded),

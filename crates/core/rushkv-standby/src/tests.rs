@@ -3,7 +3,7 @@
 use rushkv_resp::{Protocol, ReplyWriter, split_arguments};
 use rushkv_types::retention::{LogCursor, LogGap};
 use rushkv_types::standby::{
-    Activation, Location, PayloadRange, ReplicaPosition, Role, TransferData, TransferDetails,
+    Activation, ChangeTimes, Location, PayloadRange, ReplicaPosition, Role, TransferData, TransferDetails,
     TransferPayload, TransferReply, TransferRequest, TransferStatus, UploadId, decode_extended,
     decode_message, encode_extended,
 };
@@ -64,11 +64,8 @@ impl Cluster {
                 return Err("ERR the payload is refused".to_owned());
             }
             TransferRequest::Write { expected, record, .. } if expected == status.record => {
-                status.details.history.record_change(
-                    (expected.as_ref(), &record),
-                    status.cursor,
-                    (0, status.wall_time),
-                );
+                let times = ChangeTimes { earliest: status.wall_time, ..ChangeTimes::default() };
+                status.details.history.record_change((expected.as_ref(), &record), status.cursor, times);
                 status.record = Some(record);
                 status.cursor.entry.version += 1;
             }
@@ -268,6 +265,15 @@ fn copy_needs_a_confirmation_after_any_forced_recovery_of_its_source() {
             .unwrap();
         assert_eq!(model.get_role(WEST), &Role::Empty);
     }
+}
+
+#[test]
+fn former_side_of_an_interrupted_switchover_follows_from_the_time_of_the_activation() {
+    let mut model = Model::new();
+    model.run_agent([EAST, WEST], SWITCH, |model| model.is_active(WEST));
+    let activation_time = model.0[WEST].status.wall_time;
+    model.run_agent([EAST, WEST], Goal::Replicate, |model| *model.get_role(EAST) != Role::Sealed);
+    assert_eq!(model.get_role(EAST).get_position().map(|position| position.time), Some(activation_time));
 }
 
 #[test]

@@ -1,10 +1,8 @@
 //! Turns committed log entries into the writes that a consumer of the change feed may see.
 
-use std::ops::RangeInclusive;
-
 use rushkv_commands::{Change, Keyspace, MutationBuffer, WRITE_SEPARATOR_KEY};
 use rushkv_types::feed::FeedWrite;
-use rushkv_types::standby::{ControlHistory, ControlRecord, decode_extended};
+use rushkv_types::standby::{ControlHistory, ControlRecord, UncopiedPeriod, decode_extended};
 use rushkv_types::storage::{StorageResult, is_continued_payload};
 use rushkv_types::{EntryId, Version, WallTime};
 
@@ -39,7 +37,7 @@ pub struct WriteReader {
     /// The entry that has completed that copy, unless a later one has started another.
     pub seeding_end: Option<Version>,
     /// Each [`ControlHistory::uncopied_period`].
-    pub uncopied_periods: Vec<RangeInclusive<WallTime>>,
+    pub uncopied_periods: Vec<UncopiedPeriod>,
     separates_batches: bool,
     joiner: FragmentJoiner,
     mutations: MutationBuffer,

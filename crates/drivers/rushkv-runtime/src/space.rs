@@ -66,6 +66,16 @@ fn list_entries(path: &Path) -> impl Iterator<Item = fs::DirEntry> + use<> {
     fs::read_dir(path).into_iter().flatten().flatten()
 }
 
+/// Returns the size of the log in `directory`. Other files can fill its volume, but the log cannot reuse their space.
+fn measure_segment_bytes(directory: &Path) -> u64 {
+    let is_segment = |file: &fs::DirEntry| file.file_name().to_str().is_some_and(rushkv_log::is_segment_name);
+    list_entries(directory)
+        .filter(is_segment)
+        .flat_map(|file| file.metadata())
+        .map(|metadata| metadata.len())
+        .sum()
+}
+
 /// Returns the size of all files in the subdirectories of `path`, and that of the tables among them. Files may
 /// disappear meanwhile.
 fn measure_data_bytes(path: &Path) -> (u64, u64) {
@@ -195,8 +205,7 @@ impl Watcher {
 
     /// Returns the level that the log's volume has if it is separate, its free bytes, and [`DiskSpace::max_log_bytes`].
     fn measure_log_space(&self, directory_free_bytes: u64) -> io::Result<(SpaceLevel, u64, u64)> {
-        let files = list_entries(&self.path.join("log")).filter_map(|file| file.metadata().ok());
-        let log_bytes = files.filter(fs::Metadata::is_file).map(|metadata| metadata.len()).sum();
+        let log_bytes = measure_segment_bytes(&self.path.join("log"));
         let (level, free_bytes) = match read_volume_free_bytes(&self.path, "log")? {
             Some(free_bytes) => (assess_log_volume(free_bytes, log_bytes), free_bytes),
             None => (SpaceLevel::Ample, directory_free_bytes),
@@ -329,6 +338,15 @@ mod tests {
         let levels = [(100, 0), (10, 60), (0, 80), (40, 0), (10, 20)]
             .map(|(free_mib, log_mib)| assess_log_volume(free_mib << 20, log_mib << 20));
         assert_eq!(levels, [Ample, Ample, Low, Low, Full]);
+    }
+
+    #[test]
+    fn other_files_do_not_count_as_space_of_the_log() {
+        let directory = tempfile::tempdir().unwrap();
+        for (name, byte_count) in [("log-00000000000000ab", 10), ("core", 100), ("log-copy.tar", 1_000)] {
+            fs::write(directory.path().join(name), vec![0; byte_count]).unwrap();
+        }
+        assert_eq!(measure_segment_bytes(directory.path()), 10);
     }
 
     #[test]

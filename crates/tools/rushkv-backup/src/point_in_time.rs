@@ -490,7 +490,7 @@ impl Restore<'_> {
                 if self.options.apply {
                     // An application may have created it since the scan.
                     if is_atomic && written_keys.insert(key.to_vec()) && !deleted_keys.contains(key) {
-                        batch.add_deletion(client, workers, key).await?;
+                        batch.add_precautionary_deletion(key);
                     }
                     batch.add_command(client, workers, slot, command).await?;
                 }

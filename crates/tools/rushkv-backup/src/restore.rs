@@ -221,6 +221,8 @@ pub(super) struct Batch {
     command_count: usize,
     name_bytes: usize,
     commands: Vec<u8>,
+    /// The part of `commands` from [`Self::add_precautionary_deletion`].
+    uncounted_bytes: usize,
     adapter: CommandAdapter,
 }
 
@@ -255,6 +257,14 @@ impl Batch {
         self.add_command(client, workers, compute_slot(key), &command).await
     }
 
+    /// Appends the deletion of `key`, which is probably absent, and which the next command writes. It counts toward no limit of the batch.
+    pub fn add_precautionary_deletion(&mut self, key: &[u8]) {
+        let old_bytes = self.commands.len();
+        rushkv_resp::encode_request(&mut self.commands, &[b"DEL", key]);
+        self.uncounted_bytes += self.commands.len() - old_bytes;
+        self.slot = compute_slot(key);
+    }
+
     async fn add_adapted_command(
         &mut self,
         client: &Client,
@@ -272,7 +282,7 @@ impl Batch {
         if slot != self.slot
             || self.name_bytes + name_bytes + 2 * command.len() > max_name_bytes
             || self.command_count >= max_count
-            || self.commands.len() >= max_bytes
+            || self.commands.len() - self.uncounted_bytes >= max_bytes
             || self.commands.len() + command.len() > MAX_REQUEST_BYTES / 2
         {
             self.send_commands(client, workers).await?;

@@ -353,17 +353,27 @@ fn archive_restores_no_time_at_which_it_lacks_the_writes_of_the_other_side() {
     let directories = [(); 2].map(|()| create_memory_directory());
     let options = directories.each_ref().map(|directory| format!("archive={}", directory.path().display()));
     let archives = options.each_ref().map(|option| format!("--{option}"));
-    let first = start_archived_cluster(&options[..1]);
-    let second = attach_standby(&first, &options[1]);
+    let mut first = start_archived_cluster(&options[..1]);
+    let mut second = attach_standby(&first, &options[1]);
     second.run_admin_line("archive enable --interval 200ms").unwrap();
     let agent = start_replication(&first, &second, "");
-    let copied_time = wait_for_archive_end(&second, &archives[1], 2).1;
+    wait_for_archive_end(&second, &archives[1], 2);
+    // Only the progress marks show that the idle partitions are up to date at this time.
+    let copied_time = read_current_time();
+    wait_for_archive_end(&second, &archives[1], 2);
     drop(agent);
+    let servers = second.list_nodes(common::Role::Server);
+    second.kill_nodes(&servers).and_then(|()| second.restart_nodes(&servers)).unwrap();
     write_users(&first, "second");
     let (first_state, first_time) = (read_users(&first), read_current_time());
+    wait_for_archive(&first, &archives[0]);
+    let servers = first.list_nodes(common::Role::Server);
+    first.kill_nodes(&servers).unwrap();
     wait_for_standby_output(&first, &second, "promote --accept-data-loss", "");
     write_users(&second, "third");
     let second_time = read_current_time();
+    wait_for_standby_output(&first, &second, "promote --accept-data-loss", "");
+    first.restart_nodes(&servers).unwrap();
     wait_for_standby_output(&second, &first, "attach --replace", "");
     let _agent = start_replication(&second, &first, "");
     for archive in &archives {
@@ -732,6 +742,23 @@ fn restore_of_a_hash_key_is_one_transaction_and_fails_if_a_key_is_created_meanwh
     assert!(!wait_until(TIMEOUT, create_key).unwrap().success());
     let message = std::io::read_to_string(process.0.stderr.take().unwrap()).unwrap();
     assert!(message.contains("an application has created {inbox}:message:"), "{message}");
+}
+
+#[test]
+fn restore_of_9000_deleted_keys_of_a_hash_key_is_one_transaction() {
+    let directory = create_memory_directory();
+    let cluster = start_archived_cluster(&[format!("archive={}", directory.path().display())]);
+    let archive = format!("--archive={}", directory.path().display());
+    let keys: Vec<_> = (0..9_000).map(|index| format!("{{inbox}}:{index}")).collect();
+    cluster.execute_line(&format!("MSET {} 1", keys.join(" 1 ")));
+    let time = wait_for_archive(&cluster, &archive);
+    cluster.execute_line(&format!("DEL {}", keys.join(" ")));
+    cluster
+        .run_admin_line(&format!("archive restore {archive} --time {time} --hash-key inbox --apply"))
+        .unwrap();
+    let read_version = |key| cluster.execute_line(&format!("RKV.VERSION {key}")).as_integer();
+    let version = read_version(&keys[0]);
+    assert!(version > Some(0) && keys.iter().step_by(100).all(|key| read_version(key) == version));
 }
 
 #[test]

@@ -404,6 +404,15 @@ fn promote_standby(standby: &Cluster, options: &[&str]) -> std::process::Output 
 }
 
 #[test]
+fn switchover_leaves_a_cluster_whose_managers_are_down() {
+    let [mut first, second] = start_lagging_pair();
+    let managers = first.list_nodes(Role::Manager);
+    first.kill_nodes(&managers).unwrap();
+    run_command(&first, &second, "switch").unwrap();
+    wait_for_standby(&second, &first);
+}
+
+#[test]
 fn promotion_stops_a_former_side_that_answers() {
     for has_address in [true, false] {
         let [first, second] = start_lagging_pair();

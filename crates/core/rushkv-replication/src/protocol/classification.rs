@@ -38,11 +38,16 @@ impl Context {
         self.health.manager.health.is_working()
     }
 
-    /// Returns whether this server needs a reconfiguration and has long had no answer from a manager.
+    /// Returns whether this server has long had no answer from a manager.
+    pub fn has_lost_managers(&self) -> bool {
+        self.health.manager.get_failure_duration(self.get_run_time())
+            >= Some(self.settings.timeouts.takeover_delay)
+    }
+
+    /// Returns whether this server needs a reconfiguration, and [`Self::has_lost_managers`].
     pub fn is_isolated(&self) -> bool {
         let (now, delay) = (self.get_run_time(), self.settings.timeouts.takeover_delay);
-        self.health.manager.get_failure_duration(now) >= Some(delay)
-            && self.health.needed_manager_at.is_some_and(|time| now - time <= delay)
+        self.has_lost_managers() && self.health.needed_manager_at.is_some_and(|time| now - time <= delay)
     }
 
     /// Returns whether the link to the managers keeps losing frames. The dense frames of a busy pair hide that from both servers.

@@ -119,6 +119,11 @@ impl Replicator {
         }
     }
 
+    /// Returns whether this server has long had no answer from a manager.
+    pub fn has_lost_managers(&self) -> bool {
+        self.context.has_lost_managers()
+    }
+
     /// Records the `reply` of `sender` to a heartbeat.
     fn record_manager_answer(&mut self, sender: Address, reply: ManagerReply) {
         let ManagerReply::Heartbeat {

@@ -336,11 +336,6 @@ impl Archiver {
         }
     }
 
-    /// Returns the last argument of [`Self::record_source_time`] since the promotion of `partition`, or 0.
-    pub fn get_source_time(&self, partition: PartitionId) -> WallTime {
-        self.partitions.get(&partition).map_or(0, |archive| archive.source_time)
-    }
-
     /// Returns the age of the oldest write that may not be restorable.
     pub fn compute_lag(&self, now: Instant) -> Duration {
         self.partitions

@@ -302,7 +302,7 @@ impl Server {
                 self.send_error(host, origin, message)
             }
             TransferRequest::Write { expected, record, payload } if expected == status.record => {
-                let history = self.advance_history(call, status, &record);
+                let history = self.advance_history((call, request), status, &record);
                 return self.write_transfer(host, request, call, (expected, record, history), payload);
             }
             _ => self.send_reply(host, origin, Version::NONE, &encode_reply(status, TransferData::None)),
@@ -311,15 +311,16 @@ impl Server {
     }
 
     /// Returns the history after `record` has replaced the one of `status`.
-    fn advance_history(&self, call: Call, status: TransferStatus, record: &ControlRecord) -> ControlHistory {
-        let current_time =
-            self.store.get_partition_time(call.partition).max(self.archiver.get_source_time(call.partition));
+    fn advance_history(
+        &self,
+        (call, request): (Call, &Request<'_>),
+        status: TransferStatus,
+        record: &ControlRecord,
+    ) -> ControlHistory {
+        let extension = decode_extended::<TransferRequest<'_>, _>(request.commands[0].arguments[3]).unzip().1;
+        let times = self.store.get_change_times(call, extension.unwrap_or_default());
         let mut history = status.details.history;
-        history.record_change(
-            (status.record.as_ref(), record),
-            status.cursor,
-            (current_time, call.latest_wall_time),
-        );
+        history.record_change((status.record.as_ref(), record), status.cursor, times);
         history
     }
 
@@ -357,7 +358,7 @@ impl Server {
             has_retention: self.replicator.get_retention_policy().is_some_and(|policy| policy.log.is_some()),
             details: TransferDetails {
                 whole_payload: None,
-                is_map_outdated,
+                is_map_outdated: is_map_outdated && !self.replicator.has_lost_managers(),
                 history,
                 has_full_disk: self.replicator.find_full_member(partition).is_some(),
             },

@@ -9,7 +9,8 @@ use rushkv_commands::recovery::{KnownHistory, compute_time_offset};
 use rushkv_commands::{Change, Header, Key, Keyspace, MutationBuffer, ObjectType};
 use rushkv_types::retention::LogCursor;
 use rushkv_types::standby::{
-    Activation, ControlHistory, ControlRecord, Location, Role, decode_extended, encode_extended,
+    Activation, ChangeTimes, ControlHistory, ControlRecord, Location, Role, TakeoverTime, decode_extended,
+    encode_extended,
 };
 use rushkv_types::{PartitionId, Version, WallTime};
 
@@ -54,6 +55,12 @@ impl Store {
     /// Returns the time of a partition after its pending writes, or 0 without an open cache.
     pub fn get_partition_time(&self, id: PartitionId) -> WallTime {
         self.get_pending_state(id).map_or(0, |state| state.time)
+    }
+
+    /// Returns the times of a change of the control record by `call`.
+    pub fn get_change_times(&self, call: Call, takeover: TakeoverTime) -> ChangeTimes {
+        let last_write = self.get_partition_time(call.partition);
+        ChangeTimes { last_write, earliest: call.wall_time, latest: call.latest_wall_time, takeover }
     }
 
     /// Returns the mode of a partition after its pending writes. One without a cache counts as active.
@@ -133,7 +140,7 @@ impl Store {
                 ControlRecord { sequence: 0, generation: 0, peer: Location::UNKNOWN, role }
             }
         };
-        let times = (partition.pending_state.time, call.latest_wall_time);
+        let times = self.get_change_times(call, TakeoverTime(None));
         history.record_change((old_record.as_ref(), &record), cursor, times);
         let outcome = self.write_control_record(call, (old_record.as_ref(), &record), &history, None);
         assert!(matches!(outcome, Ok(Outcome::Write(_))), "a record without a payload yielded {outcome:?}");

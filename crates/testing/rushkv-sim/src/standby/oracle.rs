@@ -2,7 +2,7 @@
 //!
 //! 1. A side whose record has a position has exactly the keys that the other side had there, including the hidden ones.
 //! 2. Without a promotion, at most one side is active.
-//! 3. A switchover activates a side only after the map of the sealed one has listed the partition as inactive.
+//! 3. A switchover activates a side only after the map of the sealed one has listed the partition as inactive, unless its managers fail.
 
 use rushkv_commands::{Change, Keyspace, MutationBuffer};
 use rushkv_store::{CONTROL_KEY, MemoryEngine, apply_payloads, iter_entry_mutations, read_transfer_page};
@@ -75,7 +75,7 @@ struct SideRecord {
     /// At the position of the other side.
     source: Mirror,
     record: Option<ControlRecord>,
-    /// Whether a node's map has listed the partition as inactive since the record is sealed.
+    /// Whether a node's map has listed the partition as inactive, or a server has lost the managers, since the record is sealed.
     has_recorded_seal: bool,
 }
 
@@ -121,7 +121,9 @@ impl StandbyOracle {
                         && other.generation == seal.generation + 1
                 });
                 sides[index].has_recorded_seal = seal.is_some()
-                    && (sides[index].has_recorded_seal || is_listed_as_inactive(clusters[index], partition));
+                    && (sides[index].has_recorded_seal
+                        || is_listed_as_inactive(clusters[index], partition)
+                        || has_lost_managers(clusters[index]));
                 if has_switched && !sides[index].has_recorded_seal {
                     let message = format!("the map of the sealed side {index} has not listed it as inactive");
                     return Err(create_violation(ViolationKind::State, message));
@@ -145,6 +147,13 @@ fn is_listed_as_inactive(Simulation { cluster, .. }: &Simulation, partition: Par
     let servers =
         cluster.get_servers().filter_map(|machine| Some(cluster.get_replicator(machine)?.get_map()));
     managers.chain(servers).any(|map| InactivePartitions::read_from(map).0.contains(&partition))
+}
+
+fn has_lost_managers(Simulation { cluster, .. }: &Simulation) -> bool {
+    cluster
+        .get_servers()
+        .filter_map(|machine| cluster.get_replicator(machine))
+        .any(|each| each.has_lost_managers())
 }
 
 fn check_side(sides: &mut [SideRecord; 2], index: usize, logs: [&[Vec<u8>]; 2]) -> Result<(), String> {
