@@ -234,7 +234,10 @@ impl<Stream: AsyncRead + AsyncWrite + Unpin> Connection<Stream> {
             self.session.collect_replies(&mut self.socket.output);
             let is_waiting = self.is_client_waiting();
             self.refuse_abandoned_writes().await?;
-            if self.socket.input.is_closed || self.has_compared_clocks {
+            // A client that has closed would answer its replies with a reset. One that reads late must not delay the others.
+            if self.socket.is_write_blocked {
+                self.session.requests.unfinished_writes.withdraw_writes(self.session.state.id);
+            } else if self.socket.input.is_closed || self.has_compared_clocks {
                 self.session.requests.unfinished_writes.record_input_end();
             }
             self.is_stopping = self.stop_listener.is_stopping();

@@ -61,8 +61,19 @@ impl UnfinishedWrites {
         (self.writes.len() + self.awaited_writes.len()) * size_of::<WriteKey>()
     }
 
+    /// Records that the client has left. Its writes then wait for no others, because such waits would form an unbounded chain.
     pub fn record_input_end(&mut self) {
         self.has_client_left = true;
+        self.awaited_writes.clear();
+    }
+
+    /// Records that the client of the connection `id` is still there, although its input may have ended.
+    pub fn withdraw_writes(&mut self, id: u64) {
+        if std::mem::take(&mut self.has_client_left) && self.published_count > 0 {
+            let mut table = lock_table();
+            let published = self.writes.range(..std::mem::take(&mut self.published_count));
+            published.for_each(|&(hash, _)| _ = table.writes.remove(&(hash, id)));
+        }
     }
 
     /// Adds a write of the hash key with `hash`.

@@ -184,6 +184,35 @@ fn write_waits_for_the_started_write_of_a_client_that_has_left() {
 }
 
 #[test]
+fn writes_of_clients_that_have_left_do_not_wait_for_each_other() {
+    let (proxy, calls) =
+        start_mock_cluster(|call| (!call.commands.ends_with(b"old\r\n")).then(|| b"*1\r\n+OK\r\n".to_vec()));
+    let (mut earlier, mut later) = (proxy.connect(), proxy.connect());
+    // Otherwise the earlier write could time out, and start its fence, on a busy machine.
+    earlier.stream.write_all(b"RKV.ONCE key id SET key old\r\n").unwrap();
+    while !calls.recv().unwrap().0.ends_with(b"old\r\n") {}
+    drop(earlier);
+    std::thread::sleep(std::time::Duration::from_millis(200));
+    later.stream.write_all(b"SET key new\r\n").unwrap();
+    std::thread::sleep(std::time::Duration::from_millis(50));
+    later.stream.shutdown(std::net::Shutdown::Write).unwrap();
+    assert_eq!(later.read_reply().unwrap(), "OK");
+}
+
+#[test]
+fn client_that_ends_its_input_and_reads_late_delays_no_other_write() {
+    let settings = ClusterSettings { server_count: 3, partition_count: 1, ..ClusterSettings::default() };
+    let cluster = TestCluster::start_in_memory(settings);
+    let proxy = Proxy::start(&cluster, &[]);
+    let [mut writer, mut reader] = [(); 2].map(|()| proxy.connect());
+    writer.assert_replies(&[("SETRANGE {a}value 100000 x", "100001")]);
+    reader.stream.write_all(&b"GET {a}value\r\nINCR {a}count\r\n".repeat(1_000)).unwrap();
+    reader.stream.shutdown(std::net::Shutdown::Write).unwrap();
+    std::thread::sleep(std::time::Duration::from_millis(1_500));
+    writer.assert_replies(&[("SET {a}other 1", "OK")]);
+}
+
+#[test]
 fn write_that_is_sent_after_a_short_stall_is_not_superseded_by_an_earlier_one() {
     let (proxy, _calls) = start_mock_cluster(|call| Some(build_timed_reply(call, 0)));
     let (mut earlier, mut later) = (proxy.connect(), proxy.connect());
