@@ -7,3 +7,4 @@
 - **Cost:** such a write has only the fence of its own proxy, so D12 is open for it: `test_uncertain_large_write_of_a_proxy_does_not_pass_a_write_of_another_proxy` is an expected failure. That needs a stall of over 1.5 s and a second process, whereas the regression needed only a load.
 - **Rejected, by reasoning only:** an extension of the deadline and the answer to a challenge both queue behind the backlog. A later `UNCERTAIN` lets libraries repeat the write. A complete fix must limit the bytes in flight by the measured rate, which was too large a change for the remaining time.
 - **Remains:** a smaller flow that waits for 1.2 to 1.5 s behind others is still sent again.
+- **Reads pass it too:** a transaction with a value of 4 MiB and a script of 2.5 s gets `UNCERTAIN`, a `GET` at the primary shows it absent, and it then commits. It also does so with 400 kB, but not with 1 kB. Expected failure: `test_read_at_a_server_does_not_pass_a_large_uncertain_transaction`.
