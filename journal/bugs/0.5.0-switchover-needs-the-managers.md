@@ -4,5 +4,5 @@
 - **Cause:** the report never arrived. The agent cancelled the seal after 5 s, and sealed again.
 - **Fix:** a server that has had no answer from a manager for the takeover delay reports no outdated map, so the switchover continues as it did before that wait.
 - **Rejected:** a refusal of the switchover. It prevents a loss that needs the failure of all later replicas and a forced recovery, but leaves the operator only `promote`, which loses writes at once.
-- **Oracle:** `standby-swarm` requires the map's entry unless a server of the sealed side has lost its managers. That is less strict than the first version, because the rule itself has changed.
+- **Oracle:** `standby-swarm` requires the map's entry unless the sealed primary has lost its managers. That is less strict than the first version, because the rule itself has changed. A reviewer (a model) had the exemption narrowed from any server to that one.
 - **Test:** `switchover_leaves_a_cluster_whose_managers_are_down`.

@@ -67,6 +67,18 @@ class PopReceiptTest(unittest.TestCase):
         cluster.run_admin(*restore, "--apply")
         self.assertEqual(count_copies(connection), 1, "the item is doubled")
 
+    def test_client_that_closes_while_its_second_pop_waits_leaves_no_dead_letter(self) -> None:
+        cluster, connection = self.start_cluster()
+        address = cluster.fetch_primary("queue").address
+        for _ in range(10):
+            with contextlib.closing(Connection(address)) as consumer:
+                self.assertEqual(consumer.execute_command("RPUSH", QUEUE, "item"), 1)
+                consumer.socket.sendall(f"BLPOP {QUEUE} 0\r\n".encode() * 2)
+                self.assertIsInstance(consumer.read_reply(), list)
+            # The second pop must not take the next item.
+            time.sleep(0.2)
+        self.assertEqual(count_copies(connection), 0, "delivered items are dead letters")
+
     @known_issue("delivered items are dead letters")
     def test_client_that_resets_its_connection_after_the_reply_leaves_no_dead_letter(self) -> None:
         cluster, connection = self.start_cluster()

@@ -58,6 +58,8 @@ const BACKLOG_TIMEOUT: Duration = Duration::from_millis(300);
 const ARGUMENT_BYTES: usize = size_of::<&[u8]>();
 /// The size up to which a request, or the oldest reply, never waits for memory. Every connection may hold it at once.
 const SMALL_TRANSFER_BYTES: usize = 4 << 10;
+/// A larger request waits for memory for as long as the pressure is high.
+const MEDIUM_REQUEST_BYTES: usize = 1 << 20;
 
 /// The limits at which a connection gets backpressure.
 #[derive(Clone, Copy)]
@@ -234,12 +236,7 @@ impl<Stream: AsyncRead + AsyncWrite + Unpin> Connection<Stream> {
             self.session.collect_replies(&mut self.socket.output);
             let is_waiting = self.is_client_waiting();
             self.refuse_abandoned_writes().await?;
-            // A client that has closed would answer its replies with a reset. One that reads late must not delay the others.
-            if self.socket.is_write_blocked {
-                self.session.requests.unfinished_writes.withdraw_writes(self.session.state.id);
-            } else if self.socket.input.is_closed || self.has_compared_clocks {
-                self.session.requests.unfinished_writes.record_input_end();
-            }
+            self.update_client_presence();
             self.is_stopping = self.stop_listener.is_stopping();
             let now = read_clock();
             let is_waiting = self.limit_pipeline_duration(now)? || is_waiting;
@@ -272,9 +269,9 @@ impl<Stream: AsyncRead + AsyncWrite + Unpin> Connection<Stream> {
                 return Ok(());
             }
             let input_bytes = self.socket.input.get_bytes().len();
-            if is_request_large && !self.has_input_grant && pressure < Pressure::High {
+            if is_request_large && !self.has_input_grant && self.may_grant_input() {
                 let _guard = self.account.lock_large_charges();
-                self.has_input_grant = self.account.get_pressure() < Pressure::High;
+                self.has_input_grant = self.may_grant_input();
                 self.update_charge();
             }
             let has_input_memory = !is_request_large || self.has_input_grant;
@@ -292,10 +289,30 @@ impl<Stream: AsyncRead + AsyncWrite + Unpin> Connection<Stream> {
             let needs_memory = is_throttled || !has_reply_memory || !has_input_memory;
             // Neither a call nor the client may wake this connection again.
             let needs_timer = !has_reply_memory
+                || !has_input_memory
                 || pressure == Pressure::Moderate && self.socket.is_write_blocked && !has_input_room;
             self.wait_for_progress(should_read, needs_memory, needs_timer, &stop).await?;
             self.socket.output.withholds_last_byte = false;
         }
+    }
+
+    /// Records whether the client has left, so that later writes must wait for its unfinished ones.
+    fn update_client_presence(&mut self) {
+        // A client that has closed would answer its replies with a reset. One that reads late must not delay the others.
+        if self.socket.is_write_blocked {
+            self.session.requests.unfinished_writes.withdraw_writes(self.session.state.id);
+        } else if self.socket.input.is_closed || self.has_compared_clocks {
+            self.session.requests.unfinished_writes.record_input_end();
+        }
+    }
+
+    /// Returns whether the incomplete request has room. One of medium size may use the memory of replies, whose readers can keep the
+    /// pressure high without end.
+    fn may_grant_input(&self) -> bool {
+        let request_bytes = self.parser.get_expected_bytes();
+        self.account.get_pressure() < Pressure::High
+            || request_bytes <= MEDIUM_REQUEST_BYTES
+                && 2 * request_bytes <= self.account.get_max_reply_bytes()
     }
 
     /// Returns whether the connection should observe further input behind its `input_bytes`, which it cannot execute yet.

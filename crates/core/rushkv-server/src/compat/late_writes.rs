@@ -351,6 +351,8 @@ impl Server {
 
     /// Lets the requests that the connection `id` has sent finish, and closes it after their replies.
     pub(crate) fn handle_input_end(&mut self, host: &mut dyn Host, id: ConnectionId) {
+        // The end carries an acknowledgment, which the reset that answers any further reply would hide.
+        self.check_deliveries(host, id);
         match self.clients.modify_connection(id) {
             Some(connection) if !connection.is_native => connection.has_input_ended = true,
             _ => self.clients.close_connection(host, id),

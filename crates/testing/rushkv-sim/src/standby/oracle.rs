@@ -75,7 +75,7 @@ struct SideRecord {
     /// At the position of the other side.
     source: Mirror,
     record: Option<ControlRecord>,
-    /// Whether a node's map has listed the partition as inactive, or a server has lost the managers, since the record is sealed.
+    /// Whether a node's map has listed the partition as inactive, or its primary has lost the managers, since the record is sealed.
     has_recorded_seal: bool,
 }
 
@@ -123,7 +123,7 @@ impl StandbyOracle {
                 sides[index].has_recorded_seal = seal.is_some()
                     && (sides[index].has_recorded_seal
                         || is_listed_as_inactive(clusters[index], partition)
-                        || has_lost_managers(clusters[index]));
+                        || has_lost_managers(clusters[index], partition));
                 if has_switched && !sides[index].has_recorded_seal {
                     let message = format!("the map of the sealed side {index} has not listed it as inactive");
                     return Err(create_violation(ViolationKind::State, message));
@@ -149,11 +149,14 @@ fn is_listed_as_inactive(Simulation { cluster, .. }: &Simulation, partition: Par
     managers.chain(servers).any(|map| InactivePartitions::read_from(map).0.contains(&partition))
 }
 
-fn has_lost_managers(Simulation { cluster, .. }: &Simulation) -> bool {
-    cluster
-        .get_servers()
-        .filter_map(|machine| cluster.get_replicator(machine))
-        .any(|each| each.has_lost_managers())
+/// Returns whether a primary of `partition` has lost its managers.
+fn has_lost_managers(Simulation { cluster, .. }: &Simulation, partition: PartitionId) -> bool {
+    cluster.get_servers().filter_map(|machine| cluster.get_replicator(machine)).any(|replicator| {
+        replicator.has_lost_managers()
+            && replicator
+                .inspect_replica(partition)
+                .is_some_and(|status| status.role == rushkv_replication::ReplicaRole::Primary)
+    })
 }
 
 fn check_side(sides: &mut [SideRecord; 2], index: usize, logs: [&[Vec<u8>]; 2]) -> Result<(), String> {

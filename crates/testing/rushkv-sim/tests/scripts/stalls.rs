@@ -35,6 +35,21 @@ fn single_stall_does_not_lengthen_the_next_failover() {
 }
 
 #[test]
+#[should_panic(expected = "the stalled backup is still a member")]
+fn known_issue_disk_that_stalls_after_all_disks_is_evicted_late() {
+    run_script(|script| {
+        let members = script.get_members();
+        script.set_load_enabled(true);
+        script.run_for(2_000);
+        script.inject_fault(&members, FaultKind::StallDisk, 2_000);
+        script.run_for(2_300);
+        script.inject_fault(&[members[2]], FaultKind::StallDisk, 5_000);
+        script.run_for(1_000);
+        assert!(!script.is_verified_member(members[2]), "the stalled backup is still a member");
+    });
+}
+
+#[test]
 fn stall_of_all_disks_lengthens_the_timeout_of_peers_for_some_seconds() {
     for (delay_ms, freeze_ms, has_failover) in [(0, 70, false), (0, 200, true), (8_000, 70, true)] {
         run_script(|script| {

@@ -143,6 +143,29 @@ fn clients_that_do_not_read_share_one_budget_on_all_threads() {
 }
 
 #[test]
+fn request_of_medium_size_closes_no_client_that_reads_late() {
+    const LARGE_BYTES: usize = 6_700_000;
+    let cluster = start_memory_cluster();
+    let proxy = Proxy::start(&cluster, &[]);
+    let mut writer = proxy.connect();
+    writer.assert_replies(&[(&format!("SETRANGE large {} x", LARGE_BYTES - 1), &LARGE_BYTES.to_string())]);
+    // Their replies fill over half of the budget.
+    let readers = [(); 7].map(|()| {
+        let mut reader = proxy.connect();
+        reader.stream.write_all(b"MGET large large large\r\n").unwrap();
+        reader.stream.peek(&mut [0]).unwrap();
+        reader
+    });
+    let mut request = Vec::new();
+    rushkv_resp::encode_request(&mut request, &["SET", "medium", &"v".repeat(200_000)]);
+    writer.stream.write_all(&request).unwrap();
+    assert_eq!(writer.read_reply().unwrap(), "OK");
+    for mut reader in readers {
+        assert!(reader.read_reply().is_some_and(|values| values.len() >= 3 * LARGE_BYTES));
+    }
+}
+
+#[test]
 fn clients_that_keep_reading_large_replies_are_not_closed() {
     let cluster = start_memory_cluster();
     let (proxy, read_count) = (start_loaded_proxy(&cluster, 4), 10);
