@@ -409,7 +409,12 @@ fn switchover_leaves_a_cluster_whose_managers_are_down() {
     let managers = first.list_nodes(Role::Manager);
     first.kill_nodes(&managers).unwrap();
     run_command(&first, &second, "switch").unwrap();
-    wait_for_standby(&second, &first);
+    let status = run_command(&second, &first, "status").unwrap();
+    assert!(
+        status.contains("8 following") && status.lines().next().unwrap().contains("serves 8"),
+        "{status}"
+    );
+    assert_eq!(common::execute_on_primary(&second.list_addresses()[0], "GET lost"), "1");
 }
 
 #[test]
