@@ -82,3 +82,22 @@ with `--bench-options=--stock --rates 600000:6 600000:6 600000:6 600000:6`:
 | e7a13d44 | 4.2 | 5.2 | 7.7 | 35 | 4 |
 
 One stall of 50 to 80 ms decides the p99 of a period of 6 s, and both builds had one. Most of the longer tails are in periods with role swaps, which the first period of a run usually has. The stall behind the 35 ms had none, and its cause is unknown.
+
+## The cost of the fixes at the limits
+
+Commits e7a13d44 and 2b55a581 alternated four times with [the same commands](#method), without the Redis connections at 850,000 ops/s. Cells are the median and the range. The host was contended in the first two runs of e7a13d44.
+
+| Figure, latencies in ms | e7a13d44 | 2b55a581 |
+|---|---|---|
+| Native write p99 at 850,000 ops/s | 7.8 (6.8 to 16.9) | 7.1 (5.1 to 8.5) |
+| Millions served of 1,700,000 ops/s | 1.21 (1.10 to 1.31) | 1.32 (1.25 to 1.43) |
+| Read p99 of Redis connections at 600,000 ops/s | 6.2 (5.2 to 7.9) | **10.5 (5.7 to 40)** |
+| Longest write in a freeze | 73 (58 to 377) | 78 (65 to 100) |
+| Thousands of requests over 5 ms in it | 103 (33 to 1,204) | 164 (38 to 216) |
+| Bulk load of `peak-10x.json`, seconds | 111 (103 to 117) | 109 (105 to 116) |
+| Its evictions, per run | 683, 1,785, 0, 1,062 | None |
+| Its failovers, per run | 0, 218, 0, 0 | None |
+| Read p50 on that data at 500,000 ops/s | 1.76 (1.49 to 1.84) | **1.93 (1.65 to 2.17)** |
+| Read p99 there | 7.5 (5.8 to 29) | 7.0 (4.2 to 19) |
+
+The two bold figures may be regressions, and are not diagnosed. The first is one period of 6 s per run, whose spread [misled an earlier comparison](#the-tail-of-redis-connections).

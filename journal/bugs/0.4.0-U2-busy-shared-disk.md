@@ -32,6 +32,8 @@ Cells are evictions / failovers of partitions. An unfit server hands over, which
 **The goal of ten runs without a change is not shown:** four were completed. No machine repeated the 213 to 315 failovers under quiet conditions, the versions rarely shared a machine, and the gain of each fix is unknown.
 The first machine had changes in two of five runs, so four clean runs could be chance, with a probability of 13%.
 
+[A later comparison](../speed-of-0.5.0.md#the-cost-of-the-fixes-at-the-limits) alternated both versions on one machine: three of four loads had evictions before, and none of four after.
+
 ## Cost
 
 | A freeze, `outages.py primary-freeze --servers 6 --rate 400000`, three trials on the last machine | Before | After |
