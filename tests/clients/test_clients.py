@@ -202,7 +202,7 @@ class StockClientTest(unittest.TestCase):
                     self.skipTest(f"another server lost its slots: {event['description']}")
         self.assertEqual(errors, [])
 
-    @known_issue("Disconnects client")
+    @known_issue("Disconnects client", depends_on_race=True)
     def test_request_of_node_redis_survives_a_pause_of_its_primary(self) -> None:
         process = self.start_program("node-redis-reload")
         primary = self.cluster.find_node(execute_request(process, "address"))
@@ -211,7 +211,7 @@ class StockClientTest(unittest.TestCase):
             execute_request(process, "reload")
         self.assertEqual(process.communicate()[0], "null\n")
 
-    @known_issue("were reordered")
+    @known_issue("were reordered", depends_on_race=True)
     def test_ioredis_keeps_the_order_of_writes_through_a_failover(self) -> None:
         process, primary = self.start_program("ioredis-order"), self.cluster.fetch_primary("numbers")
         with primary.keep_stopped():
@@ -256,7 +256,7 @@ class StockClientTest(unittest.TestCase):
             "a read missed the preceding write",
         )
 
-    @known_issue("were reordered")
+    @known_issue("were reordered", depends_on_race=True)
     def test_redis_py_keeps_the_order_of_a_pipeline_if_another_thread_reloads_the_slot_map(self) -> None:
         self.cluster.run_admin("balance", "pause")
         client, primary = self.connect_redis_py(), self.cluster.fetch_primary("numbers")
@@ -501,7 +501,7 @@ class ValkeyToolTest(unittest.TestCase):
 
         wait_until(has_counted_keys, "the key count of --cluster info")
 
-    @known_issue("could not find node")
+    @known_issue("could not find node", depends_on_race=True)
     def test_benchmark_survives_the_return_of_a_server(self) -> None:
         cluster = self.enterContext(DevCluster(server_count=5))
         server, (host, port) = cluster.servers[-1], cluster.servers[0].address.split(":")

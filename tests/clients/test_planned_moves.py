@@ -158,7 +158,7 @@ class PlannedMoveTest(unittest.TestCase):
             wait_for_writes()
         self.assertEqual(self.collect_faults("duplicates"), {})
 
-    @known_issue("inversions")
+    @known_issue("inversions", depends_on_race=True)
     def test_graceful_stop_reorders_no_write_of_a_client_with_one_slot(self) -> None:
         with self.run_writers(reads_other_keys=False) as wait_for_writes:
             self.restart_primary()

@@ -80,7 +80,7 @@ class ArchiveTest(ClusterTestCase):
         options = [self.archive_option, f"--time={text}", f"--scratch-dir={self.directory}"]
         return ["archive", "restore", "--apply", *options]
 
-    @known_issue("the archive has the write of the copy")
+    @known_issue("the archive has the write of the copy", depends_on_race=True)
     def test_cluster_from_disk_images_does_not_write_to_the_archive_of_the_original(self) -> None:
         self.write_archived_value("image")
         with keep_cluster_stopped(self.source):
@@ -125,7 +125,7 @@ class ArchiveTest(ClusterTestCase):
 
 
 class RollbackTest(ClusterTestCase):
-    @known_issue("the proxy has kept its old routes")
+    @known_issue("the proxy has kept its old routes", depends_on_race=True)
     def test_proxy_serves_after_a_rollback_of_the_whole_cluster(self) -> None:
         cluster, keys = self.start_cluster(6), list_partition_keys(6)
         with keep_cluster_stopped(cluster):

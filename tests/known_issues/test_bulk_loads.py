@@ -9,7 +9,7 @@ from known_issue import known_issue
 
 
 class BulkLoadTest(unittest.TestCase):
-    @known_issue("the pipeline has continued after its timeout")
+    @known_issue("the pipeline has continued after its timeout", depends_on_race=True)
     def test_pipeline_of_go_redis_with_large_values_ends_at_its_timeout(self) -> None:
         cluster = self.enterContext(DevCluster(3, 1, ["--faults"]))
         cluster.wait_until_healthy()

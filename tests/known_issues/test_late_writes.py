@@ -51,7 +51,7 @@ class LateWriteTest(unittest.TestCase):
     def test_write_that_has_waited_for_memory_does_not_start_after_its_client_has_closed(self) -> None:
         self.check_writes_that_wait_for_memory([("SET", "key", "o" * 2_000_000)])
 
-    @known_issue("the closed client has overwritten a later write")
+    @known_issue("the closed client has overwritten a later write", depends_on_race=True)
     def test_pipeline_that_has_waited_for_memory_does_not_start_after_its_client_has_closed(self) -> None:
         self.check_writes_that_wait_for_memory(
             [("SET", key, "o" * 1_400_000) for key in ("key", "{key}:next")]
@@ -71,7 +71,7 @@ class LateWriteTest(unittest.TestCase):
             is_acknowledged and value == b"earlier", "the closed client has overwritten a later write"
         )
 
-    @known_issue("the closed client has overwritten a later write")
+    @known_issue("the closed client has overwritten a later write", depends_on_race=True)
     def test_write_of_a_closed_client_of_the_proxy_does_not_follow_that_of_a_half_closed_one(self) -> None:
         for _ in range(8):
             earlier, later = (

@@ -8,7 +8,7 @@ from test_saturation import count_changes
 
 
 class ShortTimeoutTest(unittest.TestCase):
-    @known_issue("lost a role|MOVED|TRYAGAIN|TIMEDOUT")
+    @known_issue("lost a role|MOVED|TRYAGAIN|TIMEDOUT", depends_on_race=True)
     def test_requests_at_the_limits_move_no_primary(self) -> None:
         change_counts: list[int] = []
 

@@ -82,7 +82,7 @@ class MemoryTest(unittest.TestCase):
         wait_until(lambda: cluster.try_admin("verify").returncode == 0, "a checkpoint on each server")
         self.assert_memory_limit(cluster.servers)
 
-    @known_issue("exceeds --memory|UNCERTAIN|TIMEDOUT|TRYAGAIN")
+    @known_issue("exceeds --memory|UNCERTAIN|TIMEDOUT|TRYAGAIN", depends_on_race=True)
     def test_concurrent_restores_stay_within_the_limit(self) -> None:
         cluster = self.start_cluster(3, 32)
         for start in range(0, 600_000, 50_000):

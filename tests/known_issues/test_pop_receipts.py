@@ -35,7 +35,7 @@ class PopReceiptTest(unittest.TestCase):
         abort_pop(start_pop(cluster.fetch_primary("queue").address, "RKV.IFVERSION", f"{QUEUE}:paused", "0"))
         self.assertEqual(count_copies(connection), 1, "the item is lost")
 
-    @known_issue("0 != 1 : the item is lost")
+    @known_issue("0 != 1 : the item is lost", depends_on_race=True)
     def test_backup_has_the_item_of_an_undelivered_pop(self) -> None:
         (source, connection), (target, target_connection) = self.start_cluster(), self.start_cluster()
         self.assertEqual(connection.execute_command("RPUSH", QUEUE, LARGE_ITEM), 1)
@@ -44,7 +44,7 @@ class PopReceiptTest(unittest.TestCase):
         target.run_admin("restore", self.directory / "backup")
         self.assertEqual(count_copies(target_connection), 1, "the item is lost")
 
-    @known_issue("2 != 1 : the item is doubled")
+    @known_issue("2 != 1 : the item is doubled", depends_on_race=True)
     def test_restore_in_place_cancels_the_receipt_of_an_empty_queue(self) -> None:
         cluster, connection = self.start_cluster(f"--server-option=archive={self.directory}")
         wait_until(
@@ -79,7 +79,7 @@ class PopReceiptTest(unittest.TestCase):
             time.sleep(0.2)
         self.assertEqual(count_copies(connection), 0, "delivered items are dead letters")
 
-    @known_issue("delivered items are dead letters")
+    @known_issue("delivered items are dead letters", depends_on_race=True)
     def test_client_that_resets_its_connection_after_the_reply_leaves_no_dead_letter(self) -> None:
         cluster, connection = self.start_cluster()
         address = cluster.fetch_primary("queue").address

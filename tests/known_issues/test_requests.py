@@ -43,7 +43,7 @@ class RequestTest(unittest.TestCase):
                 )
                 self.assertEqual(set[str]().union(*error_codes), set(), "reads have failed")
 
-    @known_issue("reads have been shed")
+    @known_issue("reads have been shed", depends_on_race=True)
     def test_pool_with_a_full_window_of_slow_reads_is_not_shed_by_the_proxy(self) -> None:
         address = self.enterContext(self.start_cluster().run_proxy()).address
         connections = [self.open_connection(address) for _ in range(8)]

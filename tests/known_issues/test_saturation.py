@@ -25,7 +25,7 @@ def build_load_command(cluster: DevCluster, rate: int) -> list[object]:
 
 
 class SaturationTest(unittest.TestCase):
-    @known_issue("keeps its primaries")
+    @known_issue("keeps its primaries", depends_on_race=True)
     def test_balancer_moves_primaries_off_a_saturated_server(self) -> None:
         options = [f"--server-option={bound}-eviction-timeout=1000" for bound in ("min", "max")]
         cluster = self.enterContext(DevCluster(server_count=4, options=options))
@@ -41,7 +41,7 @@ class SaturationTest(unittest.TestCase):
             primaries.count(slow_server.address), len(primaries) // 8, "the slow server keeps its primaries"
         )
 
-    @known_issue("sent whole maps")
+    @known_issue("sent whole maps", depends_on_race=True)
     def test_restarted_servers_do_not_each_get_the_whole_map_from_the_leader(self) -> None:
         cluster = self.enterContext(DevCluster(server_count=6, partition_count=4096))
         for node in cluster.nodes:
@@ -57,7 +57,7 @@ class SaturationTest(unittest.TestCase):
             sent_bytes, cluster.server_count * cluster.partition_count * 48, "the managers sent whole maps"
         )
 
-    @known_issue("lost a role")
+    @known_issue("lost a role", depends_on_race=True)
     def test_server_that_waits_for_a_core_keeps_its_roles(self) -> None:
         cluster = self.enterContext(DevCluster(server_count=4))
         cluster.wait_until_healthy()
@@ -73,7 +73,7 @@ class SaturationTest(unittest.TestCase):
                 process.wait()
         self.assertEqual(count_changes(cluster), change_count, "a server lost a role")
 
-    @known_issue("lost a role")
+    @known_issue("lost a role", depends_on_race=True)
     def test_large_requests_and_replies_change_no_member(self) -> None:
         cluster = self.enterContext(DevCluster(partition_count=1))
         cluster.wait_until_healthy()
@@ -89,7 +89,7 @@ class SaturationTest(unittest.TestCase):
                 connection.execute_command("MGET", *keys)
         self.assertEqual(count_changes(cluster), change_count, "a server lost a role")
 
-    @known_issue("lost a role")
+    @known_issue("lost a role", depends_on_race=True)
     def test_transaction_with_a_large_reply_and_large_writes_changes_no_member(self) -> None:
         cluster = self.enterContext(DevCluster(partition_count=1, options=["--server-option=memory=1GiB"]))
         cluster.wait_until_healthy()
@@ -103,7 +103,7 @@ class SaturationTest(unittest.TestCase):
                 connection.execute_pipeline([("MULTI",), *[("GET", "{a}")] * 8, *writes, ("EXEC",)])
                 self.assertEqual(count_changes(cluster), change_count, "a server lost a role")
 
-    @known_issue("lost a role")
+    @known_issue("lost a role", depends_on_race=True)
     def test_transaction_of_the_most_commands_changes_no_member(self) -> None:
         cluster = self.enterContext(DevCluster(partition_count=1))
         cluster.wait_until_healthy()

@@ -112,7 +112,7 @@ class SlowLinkTest(unittest.TestCase):
         self.assertIsInstance(connection.read_reply(), ErrorReply)
         self.assertIn("an earlier command", str(connection.read_reply()), "the write has passed the error")
 
-    @known_issue("copies start again|primaries change|writes fail")
+    @known_issue("copies start again|primaries change|writes fail", depends_on_race=True)
     def test_saturated_links_cause_no_failover_aborted_copy_or_failed_write(self) -> None:
         cluster = self.enterContext(DevCluster(4, 16, ["--server-option=memory=256MiB"]))
         for server in cluster.servers[:2]:

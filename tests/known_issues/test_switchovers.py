@@ -17,7 +17,7 @@ class SwitchoverTest(unittest.TestCase):
     def open_connection(self, address: str) -> Connection:
         return self.enterContext(contextlib.closing(Connection(address)))
 
-    @known_issue("the subscriber has missed the message")
+    @known_issue("the subscriber has missed the message", depends_on_race=True)
     def test_first_subscription_gets_messages_although_the_former_cluster_is_slow(self) -> None:
         former, active = (self.enterContext(DevCluster(3, 1, SERVER_OPTIONS)) for _ in range(2))
         for cluster in (former, active):

@@ -91,7 +91,7 @@ class UnreservedMemoryTest(unittest.TestCase):
             list(executor.map(write_value, list_partition_keys(48)))
         self.assert_peak_within(cluster.servers, MEMORY_MIB, 2)
 
-    @known_issue("exceeds the limit")
+    @known_issue("exceeds the limit", depends_on_race=True)
     def test_concurrent_writes_of_14_mb_stay_within_the_smallest_limit(self) -> None:
         cluster = self.start_cluster(16, memory_mib=128)
         proxy, value = self.enterContext(cluster.run_proxy()), os.urandom(7_000_000)
@@ -134,7 +134,7 @@ class UnreservedMemoryTest(unittest.TestCase):
         cluster.try_admin("verify")
         self.assert_peak_within(cluster.servers, 192, 10)
 
-    @known_issue("exceeds the limit")
+    @known_issue("exceeds the limit", depends_on_race=True)
     def test_uploads_of_large_writes_to_a_failing_archive_stay_within_the_limit(self) -> None:
         parent = Path(self.enterContext(tempfile.TemporaryDirectory(prefix="rushkv-")))
         (link := parent / "archive").symlink_to(directory := tempfile.mkdtemp(dir=parent))

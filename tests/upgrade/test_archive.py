@@ -56,7 +56,7 @@ class ArchiveTest(unittest.TestCase):
             self.cluster.fetch_status()["retention"]["archive"], expected_policy, "the retention is reset"
         )
 
-    @known_issue("not less than or equal to")
+    @known_issue("not less than or equal to", depends_on_race=True)
     def test_known_issue_previous_release_ignores_the_pin_of_a_restore(self) -> None:
         with run_process([*self.command, "--max-rate=64KiB"]) as process:
             wait_until(lambda: not self.client.exists("later"), "the deletions of the restore")
