@@ -45,7 +45,7 @@ On the host with stolen time, both versions failed requests at that rate, and bo
 
 - For some seconds after most disks have stalled, and for as long as their writes take over 24 ms, a freeze is detected after up to 120 ms instead of 24, or twice that while frames still arrive.
 - After a stall of all disks, a single stalled disk keeps its roles for up to 6 s (calculated). That decays within 16 s. A tester (a model) measured outages of up to 1.85 s with `UNCERTAIN` writes, against 0.05 s before.
-  It is a known issue. The fix to try is to tolerate only the writes that have started before the end of the common stall; that needs new bulk loads, since their stalls repeat.
+  [A later fix](0.5.0-disk-stalls-after-all-disks.md) ended that.
 - Compactions no longer yield to the log in the I/O scheduler. The effect on the tail of writes was not isolated.
 
 ## What failed

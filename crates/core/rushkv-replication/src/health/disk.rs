@@ -30,8 +30,10 @@ pub(crate) struct DiskMonitor {
     /// The latest time at which the latest write was no outlier among those of the peers.
     normal_at: RunTime,
     /// The longest recent stall that the disks of all peers have shared, and its end.
-    common_stall: Duration,
+    pub common_stall: Duration,
     common_stall_at: RunTime,
+    /// This disk has finished no normal write since that stall.
+    pub is_in_common_stall: bool,
     busy_since: Option<RunTime>,
     /// A status request waits for the sync of a log write.
     pub is_sync_awaited: bool,
@@ -75,11 +77,11 @@ impl DiskMonitor {
     }
 
     /// Returns whether an idle log should write a probe record: a sync is awaited, a job is overdue, or the latest write
-    /// took longer than `max_floor`, which further samples must confirm or refute.
+    /// took longer than `max_floor` or was part of a common stall, which further samples must confirm or refute.
     pub fn needs_probe(&self, max_floor: Duration, now: RunTime) -> bool {
         let is_overdue = self.busy_since.is_some_and(|since| now - since >= JOB_TIMEOUT);
         self.is_sync_awaited
-            || (is_overdue || self.window.get_latest() > Some(max_floor))
+            || (is_overdue || self.is_in_common_stall || self.window.get_latest() > Some(max_floor))
                 && now - self.synced_at >= PROBE_INTERVAL
     }
 }

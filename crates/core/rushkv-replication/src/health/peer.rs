@@ -65,6 +65,11 @@ pub(crate) struct SelfReport {
 }
 
 impl SelfReport {
+    /// Returns whether the latest or the pending log write has exceeded the range of `disk_latency_ms`.
+    pub fn has_stalled_disk(self) -> bool {
+        self.disk_latency_ms == u8::MAX
+    }
+
     #[inline]
     pub fn has_other_fitness(self, other: Self) -> bool {
         (self.is_unfit, self.is_isolated) != (other.is_unfit, other.is_isolated)
@@ -99,6 +104,8 @@ pub(crate) struct PeerMonitor {
     /// Until then the answers that a stall has held are still arriving, from other peers too if the stall was local.
     settles_at: RunTime,
     pub late_entry: Option<LateEntry>,
+    /// The peer has reported no normal log write since the disks of all peers were stalled.
+    pub is_in_common_stall: bool,
     /// The connection was refused or reset after the latest frame.
     pub is_reset: bool,
     /// When a local backup last probed the peer in order to compare it with its primary.

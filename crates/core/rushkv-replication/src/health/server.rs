@@ -37,8 +37,8 @@ pub(crate) struct ServerHealth {
 
     /// The timeout of a peer that has shown no latency of its own.
     pub common_timeout: Duration,
-    /// The same for a log write of any server.
-    pub common_disk_timeout: Duration,
+    /// The recent peak latency of the median disk among this server and its peers.
+    pub median_disk_peak: Duration,
     pub manager: HealthRecord,
     /// When a partition last needed a reconfiguration.
     pub needed_manager_at: Option<RunTime>,

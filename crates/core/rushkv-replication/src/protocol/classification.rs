@@ -120,8 +120,19 @@ impl Context {
     fn compute_backlog_timeout(&self) -> Duration {
         let (now, disk) = (self.get_run_time(), &self.health.disk);
         // The reports of idle peers are outdated, but the local peak decays.
-        let local_peak = disk.window.get_peak(now).max(disk.get_common_stall(now));
-        (self.health.common_disk_timeout / 2).min(local_peak).min(self.settings.timeouts.max_failure_timeout)
+        let common_peak = self.health.median_disk_peak.min(disk.window.get_peak(now));
+        common_peak.max(disk.get_common_stall(now)).min(self.settings.timeouts.max_failure_timeout)
+    }
+
+    /// Returns the least timeout of a log write of any server. A stall of all disks counts in full only for a disk that
+    /// `is_in_common_stall`. Any other one has recovered, and has only the backlog to write.
+    pub fn compute_common_disk_timeout(&self, is_in_common_stall: bool) -> Duration {
+        let (disk, max_timeout) = (&self.health.disk, self.settings.timeouts.max_failure_timeout);
+        let stall_timeout = match is_in_common_stall {
+            true => disk.common_stall * 2,
+            false => (disk.get_common_stall(self.get_run_time()) * 2).min(max_timeout),
+        };
+        stall_timeout.max(self.health.median_disk_peak * 2)
     }
 
     /// Returns the upper bound of the timeouts on a fast network.
@@ -138,6 +149,7 @@ impl Context {
         if self.health.saturation.take_change(self.get_run_time()) {
             self.peers.queue_frames_to_all();
         }
+        self.update_common_stall();
         self.update_fitness() | self.update_peer_health(max_floor)
     }
 
@@ -181,6 +193,28 @@ impl Context {
         self.health.manager.record_health(observed, self.settings.timeouts.takeover_delay, now);
     }
 
+    /// Measures how long all disks have been stalled, and which of them have not finished a normal write since.
+    fn update_common_stall(&mut self) {
+        let reports = self.peers.iter_linked().filter(|peer| peer.is_current).map(|peer| peer.monitor.report);
+        let reports = reports.filter(|report| report.disk_latency_ms > 0);
+        // A backup may hear only its primary, which declares itself unfit if it hears a disk that works.
+        let is_refuted = reports.clone().map(|report| report.is_unfit).min() == Some(true);
+        let is_common = reports.map(SelfReport::has_stalled_disk).min() == Some(true) && !is_refuted;
+        let (now, is_stalled) = (self.get_run_time(), self.build_self_report().has_stalled_disk());
+        let disk = &mut self.health.disk;
+        // A report shows at most 255 ms, so the local disk measures a longer stall of all disks.
+        if is_common {
+            disk.record_common_stall(now);
+        }
+        disk.is_in_common_stall = (disk.is_in_common_stall || is_common) && is_stalled && !is_refuted;
+        for position in 0..self.peers.linked.len() {
+            let index = self.peers.linked[position];
+            let monitor = &mut self.peers[index].monitor;
+            monitor.is_in_common_stall =
+                (monitor.is_in_common_stall || is_common) && monitor.report.has_stalled_disk();
+        }
+    }
+
     /// Decides whether this server should be a member of anything, and probes its disk if that is in doubt.
     fn update_fitness(&mut self) -> bool {
         let now = self.get_run_time();
@@ -190,16 +224,11 @@ impl Context {
             .clone()
             .chain([self.build_self_report()])
             .map(|report| report.disk_peak_ms.max(report.disk_latency_ms));
-        let median_peak =
+        self.health.median_disk_peak =
             compute_median(peaks_ms.map(|milliseconds| Duration::from_millis(milliseconds.into())));
         let latencies_ms =
             reports.map(|report| report.disk_latency_ms).filter(|&milliseconds| milliseconds > 0);
-        // A report shows at most 255 ms, so the local disk measures a longer stall of all disks.
-        if latencies_ms.clone().min() == Some(u8::MAX) {
-            self.health.disk.record_common_stall(now);
-        }
-        let common_disk_timeout = median_peak.max(self.health.disk.get_common_stall(now)) * 2;
-        self.health.common_disk_timeout = common_disk_timeout;
+        let common_disk_timeout = self.compute_common_disk_timeout(self.health.disk.is_in_common_stall);
         let timeout = (self.get_max_timeout().max(common_disk_timeout) * 2)
             .min(MAX_STALL_TIMEOUT)
             .max(common_disk_timeout);

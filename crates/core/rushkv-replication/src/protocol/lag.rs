@@ -29,7 +29,8 @@ impl Primary {
                 let monitor = &context.peers[index].monitor;
                 let disk_peak = Duration::from_millis(monitor.report.disk_peak_ms.into());
                 let disk_timeout = context.compute_timeout(disk_peak, monitor.report.is_saturated);
-                let disk_timeout = disk_timeout.max(context.health.common_disk_timeout);
+                let disk_timeout =
+                    disk_timeout.max(context.compute_common_disk_timeout(monitor.is_in_common_stall));
                 // A saturated server's turns and log writes are slow at the same time, and an entry waits for both.
                 let mut timeout = match monitor.report.is_saturated {
                     true => monitor.timeout + disk_timeout,
@@ -50,7 +51,7 @@ impl Primary {
             None => {
                 let timeout = context
                     .compute_timeout(context.health.disk.window.get_peak(now), false)
-                    .max(context.health.common_disk_timeout)
+                    .max(context.compute_common_disk_timeout(context.health.disk.is_in_common_stall))
                     * 3
                     / 2;
                 if now - lag.since >= timeout

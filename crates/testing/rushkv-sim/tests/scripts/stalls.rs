@@ -35,18 +35,40 @@ fn single_stall_does_not_lengthen_the_next_failover() {
 }
 
 #[test]
-#[should_panic(expected = "the stalled backup is still a member")]
-fn known_issue_disk_that_stalls_after_all_disks_is_evicted_late() {
-    run_script(|script| {
-        let members = script.get_members();
-        script.set_load_enabled(true);
-        script.run_for(2_000);
-        script.inject_fault(&members, FaultKind::StallDisk, 2_000);
-        script.run_for(2_300);
-        script.inject_fault(&[members[2]], FaultKind::StallDisk, 5_000);
-        script.run_for(1_000);
-        assert!(!script.is_verified_member(members[2]), "the stalled backup is still a member");
-    });
+fn disk_that_stalls_after_all_disks_is_evicted_promptly() {
+    for (member_index, has_load) in [(0, true), (2, true), (0, false), (2, false)] {
+        run_script(|script| {
+            let members = script.get_members();
+            script.run_load(2_000);
+            script.set_load_enabled(has_load);
+            script.inject_fault(&members, FaultKind::StallDisk, 2_000);
+            script.submit_command("SET first 1");
+            script.run_for(2_300);
+            script.inject_fault(&[members[member_index]], FaultKind::StallDisk, 5_000);
+            script.submit_command("SET second 1");
+            let outage_ms = script.wait_until(|script| !script.is_verified_member(members[member_index]));
+            assert!(outage_ms <= 300, "member {member_index} left after {outage_ms} ms, has_load={has_load}");
+        });
+    }
+}
+
+#[test]
+fn stalled_disks_of_the_primary_and_a_backup_are_no_common_stall() {
+    for backup_index in [1, 2] {
+        run_adjusted_script(
+            |plan| plan.topology.server_count = 5,
+            |script| {
+                let members = script.get_members();
+                script.set_load_enabled(true);
+                script.run_for(2_000);
+                let stalled = [members[0], members[backup_index]];
+                script.inject_fault(&stalled, FaultKind::StallDisk, 9_000);
+                let outage_ms = script
+                    .wait_until(|script| stalled.iter().all(|&member| !script.is_verified_member(member)));
+                assert!(outage_ms <= 2_300, "the members left after {outage_ms} ms");
+            },
+        );
+    }
 }
 
 #[test]
