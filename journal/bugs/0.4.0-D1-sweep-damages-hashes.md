@@ -41,4 +41,4 @@ The tests are `a_deletion_from_a_damaged_hash_keeps_the_other_fields_and_leaves_
 deadlines. A purge looks up the deadlines of up to 256 fields. The first or last deadline of a hash, and the deletion of its last field, cost a short scan.
 
 **Limits.** Deleted fields do not return. If a header has lost all its deadlines, those fields no longer expire, and `HLEN` is too low until the repair. Both have
-`known_issue_*` tests. Elements whose header 0.4.0 itself has deleted are not found, and reappear in a later collection of that name.
+`known_issue_*` tests. Elements whose header 0.4.0 itself has deleted have [their own entry](0.4.0-D1-fields-without-a-header.md).

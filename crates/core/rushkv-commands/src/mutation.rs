@@ -44,7 +44,7 @@ pub enum Change<'a> {
     /// Creates or replaces the header, and leaves the elements. Every write to a key that survives the
     /// command has one, which may come before or after the changes to its elements.
     PutHeader(Header<'a>),
-    /// Deletes the header, which exists. Earlier changes have removed all elements.
+    /// Deletes the header, if it exists. Earlier changes have removed all elements.
     DeleteHeader,
     /// Creates or replaces an element.
     PutElement {

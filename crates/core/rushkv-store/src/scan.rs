@@ -34,7 +34,8 @@ pub(crate) struct HeaderScan {
 
 /// Visits the headers of one step in `snapshot`, and returns the cursor of the next step. `visit` may end the step
 /// early by returning false, but a step never ends between two keys that have the same position. `visit_damaged_hash` gets
-/// the engine key of each hash that has deadline elements although its header has no deadline.
+/// the engine key of the header of each hash that has deadline elements although that header has no deadline. It also gets
+/// that key for each visited *orphan*, which is an element whose header is absent or that of a string.
 pub(crate) fn scan_headers(
     engine: &dyn Engine,
     (replica, snapshot): (ReplicaId, SnapshotId),
@@ -45,7 +46,7 @@ pub(crate) fn scan_headers(
     let range = layout::build_keyspace_range(replica, step.keyspace, step.cursor);
     let (mut visit_count, mut byte_count, mut last_position) = (0, 0, None);
     let (mut header_key, mut skipped_bytes, mut has_room) = (Vec::new(), 0, true);
-    let mut is_plain_hash = false;
+    let (mut is_plain_hash, mut is_collection) = (false, false);
     let mut visit_entry = |engine_key: &[u8], value: &[u8]| {
         byte_count += engine_key.len() + value.len();
         let Some((position, name)) = layout::decode_header_key(engine_key)? else {
@@ -55,6 +56,9 @@ pub(crate) fn scan_headers(
             if is_plain_hash && element.is_some_and(|element| element >= FIELD_DEADLINES_START) {
                 is_plain_hash = false;
                 visit_damaged_hash(&header_key);
+            } else if !is_collection || element.is_none() {
+                let (name, _) = layout::split_object_key(engine_key)?;
+                visit_damaged_hash(&engine_key[..layout::NAME_OFFSET + name.len()]);
             }
             return Ok(is_large.then(|| {
                 Interruption::Seek(match is_plain_hash && element.is_some() {
@@ -69,6 +73,7 @@ pub(crate) fn scan_headers(
         }
         let header = layout::decode_header(value)?;
         is_plain_hash = header.object_type == ObjectType::Hash && header.value.is_empty();
+        is_collection = header.object_type != ObjectType::String;
         has_room &= visit(position, name, header);
         (visit_count, skipped_bytes) = (visit_count + 1, 0);
         engine_key.clone_into(&mut header_key);

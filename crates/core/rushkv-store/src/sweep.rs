@@ -1,9 +1,12 @@
 //! One step of the expiry sweep, which runs in a job. It reads headers and elements from one snapshot.
 
-use rushkv_commands::{FieldPurge, HashAudit, HashRepair, Header, Key, Keyspace, ObjectType};
+use rushkv_commands::{
+    Change, FieldPurge, HashAudit, HashRepair, Header, Key, Keyspace, MutationBuffer, ObjectType,
+};
 use rushkv_types::storage::{Engine, Scan, SnapshotId, StorageResult};
 use rushkv_types::{ReplicaId, Version, WallTime};
 
+use crate::cache::Cache;
 use crate::layout;
 use crate::object::OwnedHeader;
 use crate::payload::PartitionState;
@@ -23,13 +26,15 @@ pub(crate) enum Cleanup {
     Deletion,
     Purge(FieldPurge),
     Repair(HashRepair),
+    /// Release 0.4.0 has deleted the header of a damaged hash, and left some of its elements.
+    OrphanDeletion,
 }
 
 /// A key that has expired in the engine, has expired fields there, or is a damaged hash.
 pub(crate) struct ExpiredKey {
     pub keyspace: Keyspace,
     pub name: Vec<u8>,
-    /// The version of the stored header.
+    /// The version of the stored header, or [`Version::NONE`] without one.
     pub version: Version,
     pub cleanup: Cleanup,
 }
@@ -40,7 +45,7 @@ impl ExpiredKey {
     }
 
     pub fn is_damaged(&self) -> bool {
-        matches!(self.cleanup, Cleanup::Repair(_))
+        matches!(self.cleanup, Cleanup::Repair(_) | Cleanup::OrphanDeletion)
     }
 }
 
@@ -66,13 +71,38 @@ pub(crate) struct SweepStep {
 pub(crate) struct SweepPage {
     pub keyspace: Keyspace,
     /// Each with its stored header. The cache may know of later writes to them.
-    pub expired_keys: Vec<(ExpiredKey, OwnedHeader)>,
+    pub expired_keys: Vec<(ExpiredKey, Option<OwnedHeader>)>,
     /// The names of other keys, each with its next stored deadline.
     pub deadlines: Vec<(Vec<u8>, WallTime)>,
     /// The number of headers that were read.
     pub header_count: usize,
     /// The position of the next step, which is 0 after the last key.
     pub next_cursor: u64,
+}
+
+/// Appends the deletion of the elements of `key` at `version`, if `cache` knows that the key is absent, or a string that has not
+/// expired at `time`. Neither has elements, so the write changes no value.
+#[cold]
+pub(crate) fn push_orphan_deletion(
+    cache: &Cache,
+    key: Key<'_>,
+    (version, time): (Version, WallTime),
+    mutations: &mut MutationBuffer,
+) {
+    let header = match cache.find_object(key) {
+        Some(object) => object.get_pending_header().ok(),
+        None => cache.is_complete(key.keyspace).then_some(None),
+    };
+    // The change feed takes a write without a header for a deletion.
+    let header_change = match header {
+        Some(None) => Change::DeleteHeader,
+        Some(Some(header)) if header.object_type == ObjectType::String && !header.is_expired(time) => {
+            Change::PutHeader(Header { version, ..header })
+        }
+        _ => return,
+    };
+    mutations.push_change(key, Change::ClearElements { element_count: 0 });
+    mutations.push_change(key, header_change);
 }
 
 pub(crate) fn find_expired_keys(engine: &dyn Engine, mut step: SweepStep) -> StorageResult<SweepPage> {
@@ -100,7 +130,7 @@ struct StepReader<'a> {
     purge_bytes: usize,
     /// The size of the elements that it has read.
     element_bytes: usize,
-    expired_keys: Vec<(ExpiredKey, OwnedHeader)>,
+    expired_keys: Vec<(ExpiredKey, Option<OwnedHeader>)>,
 }
 
 impl StepReader<'_> {
@@ -123,7 +153,14 @@ impl StepReader<'_> {
                 && self.purge_bytes > 0
                 && self.element_bytes < MAX_STEP_BYTES
         };
-        let visit_damaged_hash = |header_key: &[u8]| damaged_keys.push(header_key.to_vec());
+        // The audit repeats its pass for the keys beyond this limit.
+        let visit_damaged_hash = |header_key: &[u8]| {
+            if damaged_keys.len() < MAX_EXPIRED_KEYS_PER_STEP
+                && damaged_keys.last().is_none_or(|last_key| last_key != header_key)
+            {
+                damaged_keys.push(header_key.to_vec());
+            }
+        };
         let next_cursor = scan_headers(engine, (replica, snapshot), scan, visit_header, visit_damaged_hash)?;
         result?;
         for header_key in damaged_keys.iter().filter(|_| keyspace == Keyspace::User) {
@@ -141,7 +178,7 @@ impl StepReader<'_> {
 
     fn visit_header(&mut self, key: Key<'_>, header: Header<'_>) -> StorageResult<()> {
         if header.is_expired(self.step.time) {
-            self.push_key(key.name, header, Cleanup::Deletion);
+            self.push_key(key.name, Some(header), Cleanup::Deletion);
             return Ok(());
         }
         if header.object_type != ObjectType::Hash || header.value.is_empty() || key.keyspace != Keyspace::User
@@ -168,30 +205,39 @@ impl StepReader<'_> {
             return self.push_repair(&header_key, header);
         }
         self.purge_bytes = purge.get_remaining_bytes();
-        self.push_key(key.name, header, Cleanup::Purge(purge));
+        self.push_key(key.name, Some(header), Cleanup::Purge(purge));
         Ok(())
     }
 
     fn visit_damaged_hash(&mut self, header_key: &[u8]) -> StorageResult<()> {
-        let mut stored_header = Vec::new();
+        let mut stored_header = None;
         self.scan_range(header_key, &layout::build_element_key(header_key, &[]), |_, value| {
-            value.clone_into(&mut stored_header);
+            stored_header = Some(value.to_vec());
             false
         })?;
-        let header = layout::decode_header(&stored_header)?;
-        if header.is_expired(self.step.time) { Ok(()) } else { self.push_repair(header_key, header) }
+        match stored_header.as_deref().map(layout::decode_header).transpose()? {
+            Some(header) if header.object_type == ObjectType::Hash => {
+                if !header.is_expired(self.step.time) {
+                    self.push_repair(header_key, header)?;
+                }
+            }
+            header => self.push_key(&header_key[layout::NAME_OFFSET..], header, Cleanup::OrphanDeletion),
+        }
+        Ok(())
     }
 
     fn push_repair(&mut self, header_key: &[u8], header: Header<'_>) -> StorageResult<()> {
         let mut repair = HashRepair::new(&header);
         self.visit_all_elements(header_key, |element, value| repair.visit_element(element, value))?;
-        self.push_key(&header_key[layout::NAME_OFFSET..], header, Cleanup::Repair(repair));
+        self.push_key(&header_key[layout::NAME_OFFSET..], Some(header), Cleanup::Repair(repair));
         Ok(())
     }
 
-    fn push_key(&mut self, name: &[u8], header: Header<'_>, cleanup: Cleanup) {
-        let (keyspace, name, version) = (self.step.keyspace, name.to_vec(), header.version);
-        self.expired_keys.push((ExpiredKey { keyspace, name, version, cleanup }, OwnedHeader::new(header)));
+    fn push_key(&mut self, name: &[u8], header: Option<Header<'_>>, cleanup: Cleanup) {
+        let (keyspace, name) = (self.step.keyspace, name.to_vec());
+        let version = header.map_or(Version::NONE, |header| header.version);
+        self.expired_keys
+            .push((ExpiredKey { keyspace, name, version, cleanup }, header.map(OwnedHeader::new)));
     }
 
     fn visit_all_elements(

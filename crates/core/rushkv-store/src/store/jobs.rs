@@ -267,10 +267,12 @@ impl Store {
                 partition.sweep.record_page(&page);
                 for (expired_key, header) in page.expired_keys.drain(..) {
                     let (key, cache) = (expired_key.get_key(), &mut partition.cache);
-                    Loaded::Header(Some(header), None).merge_into(cache, key, ticket, workspace);
-                    if cache.find_pending_header(key).is_some_and(|header| {
-                        header.version == expired_key.version || expired_key.is_damaged()
-                    }) {
+                    Loaded::Header(header, None).merge_into(cache, key, ticket, workspace);
+                    if expired_key.is_damaged()
+                        || cache
+                            .find_pending_header(key)
+                            .is_some_and(|header| header.version == expired_key.version)
+                    {
                         partition.expired_keys.push(expired_key);
                     }
                 }

@@ -35,7 +35,7 @@ use crate::job_memory::JobMemory;
 use crate::object::Workspace;
 use crate::partition::{Partition, PreparedWrite, Promotion, Waiter, is_large_write};
 use crate::payload::{Mode, PartitionState};
-use crate::sweep::Cleanup;
+use crate::sweep::{Cleanup, push_orphan_deletion};
 use crate::view::{CacheView, ViewLimits};
 use crate::{Call, Outcome, StoreEvent, StoreSettings, StoreStatistics, Ticket};
 
@@ -330,6 +330,10 @@ impl Store {
         let write_version = call.create_environment(now, partition, 0).get_write_version();
         for expired_key in &expired_keys {
             let key = expired_key.get_key();
+            if matches!(expired_key.cleanup, Cleanup::OrphanDeletion) {
+                push_orphan_deletion(&partition.cache, key, (write_version, now), &mut self.mutations);
+                continue;
+            }
             let Some(header) = partition.cache.find_pending_header(key) else { continue };
             let is_notified = lists_events && key.keyspace == Keyspace::User;
             if header.is_expired(if key.keyspace == Keyspace::Hidden { horizon } else { now }) {

@@ -8,7 +8,7 @@ use rushkv_types::{Random, WallTime};
 
 use super::harness::{Harness, PARTITION, REPLICA, dump_replica};
 use super::scenarios::restart_cold;
-use crate::payload::Payload;
+use crate::payload::{PartitionState, Payload};
 use crate::{ExportCursor, MemoryEngine, StoreEvent, StoreSettings, layout};
 
 const KEY: &[u8] = b"h";
@@ -166,14 +166,20 @@ fn log_outdated_purge(harness: &mut Harness, outdated: &StoredHash) -> Option<()
     let mut state = Payload::decode_payload(harness.log.last()?).unwrap().state;
     state.count_header(key, &header, -1);
     state.count_header(key, &new_header, 1);
+    persist_former_write(harness, state, &mutations);
+    Some(())
+}
+
+/// Logs and persists a write of another primary, and promotes the partition again.
+fn persist_former_write(harness: &mut Harness, state: PartitionState, mutations: &MutationBuffer) {
     harness
         .log
         .push(Payload { state, clears_partition: false, mutations: mutations.as_bytes() }.encode_payload());
+    let version = harness.get_last_version();
     harness.store.demote_partition(PARTITION);
     harness.apply_version(version);
     (harness.committed_version, harness.persisted_version) = (version, version);
     harness.promote_again();
-    Some(())
 }
 
 fn write_random_fields(harness: &mut Harness, random: &mut Random, command_count: usize) {
@@ -334,4 +340,85 @@ fn a_damaged_hash_can_be_exported_and_deleted() {
         run_sweep(harness);
         assert!(StoredHash::read_engine(&harness.engine).elements.is_empty());
     });
+}
+
+/// Returns a partition in which release 0.4.0 has deleted the headers of `names`, and left `field_count` fields of each.
+fn create_harness_with_orphans(names: &[String], field_count: usize) -> Harness {
+    let mut harness = create_harness(0);
+    harness.run_command("HSET other field kept");
+    let fields: String = (0..field_count).map(|index| format!(" orphan{index} v")).collect();
+    let mut mutations = MutationBuffer::default();
+    for name in names {
+        harness.run_command(&format!("HSET {name}{fields}"));
+        mutations.push_change(Key::from_user(name.as_bytes()), Change::DeleteHeader);
+    }
+    harness.run_checkpoint();
+    let state = Payload::decode_payload(harness.log.last().unwrap()).unwrap().state;
+    persist_former_write(&mut harness, PartitionState { key_count: 1, ..state }, &mutations);
+    harness
+}
+
+fn export_partition(harness: &Harness) -> StorageResult<Vec<u8>> {
+    ExportCursor::new(REPLICA, harness.engine.open_snapshot()).read_chunk(&harness.engine, usize::MAX)
+}
+
+#[test]
+fn the_sweep_deletes_fields_without_a_header() {
+    for (name_count, field_count) in [(1, 1), (5, 100), (300, 2)] {
+        let names: Vec<_> = (0..name_count).map(|index| format!("h{index}")).collect();
+        let mut harness = create_harness_with_orphans(&names, field_count);
+        run_sweep(&mut harness);
+        for name in &names {
+            assert_eq!(harness.run_command(&format!("SADD {name} member")), ":1\r\n");
+        }
+        harness.run_checkpoint();
+        restart_cold(&mut harness);
+        export_partition(&harness).unwrap();
+        for name in &names {
+            assert_eq!(harness.run_command(&format!("SISMEMBER {name} orphan0")), ":0\r\n");
+        }
+        assert_eq!(harness.run_command("HGET other field"), "$4\r\nkept\r\n");
+        assert_eq!(harness.store.get_key_count(PARTITION), Some(1 + name_count));
+    }
+}
+
+#[test]
+fn the_sweep_deletes_fields_under_a_string_and_keeps_its_value_and_deadline() {
+    for (ttl_ms, expected) in [(5_000, "$5\r\nvalue\r\n"), (500, "$-1\r\n")] {
+        let mut harness = create_harness_with_orphans(&["h".to_owned()], 3);
+        harness.run_command(&format!("SET h value PX {ttl_ms}"));
+        harness.run_checkpoint();
+        harness.promote_again();
+        harness.wall_time += 1_000;
+        run_sweep(&mut harness);
+        assert!(StoredHash::read_engine(&harness.engine).elements.is_empty());
+        assert_eq!(harness.run_command("GET h"), expected);
+        harness.wall_time += 5_000;
+        assert_eq!(harness.run_command("GET h"), "$-1\r\n");
+    }
+}
+
+#[test]
+fn the_deletion_of_orphans_keeps_a_collection_that_is_created_after_their_step() {
+    for is_committed in [false, true] {
+        let mut harness = create_harness_with_orphans(&["h".to_owned()], 3);
+        assert!((0..20).any(|_| harness.run_turn().contains(&StoreEvent::KeysExpired(PARTITION))));
+        harness.submit_command("HSET h new kept");
+        if is_committed {
+            harness.run_checkpoint();
+        }
+        commit_sweep(&mut harness);
+        run_sweep(&mut harness);
+        restart_cold(&mut harness);
+        assert_eq!(harness.run_command("HGET h new"), "$4\r\nkept\r\n");
+    }
+}
+
+#[test]
+#[should_panic(expected = "the set has the fields of the deleted hash")]
+fn known_issue_orphans_reappear_in_a_collection_that_precedes_the_sweep() {
+    let mut harness = create_harness_with_orphans(&["h".to_owned()], 3);
+    harness.run_command("SADD h member");
+    run_sweep(&mut harness);
+    assert!(export_partition(&harness).is_ok(), "the set has the fields of the deleted hash");
 }
