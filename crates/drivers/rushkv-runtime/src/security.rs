@@ -63,6 +63,11 @@ impl Security {
         Ok(Self { peer_key: hmac::Key::new(hmac::HMAC_SHA256, secret), tls })
     }
 
+    /// Reads only the certificates and the key from `directory`, for a process that is no peer of the nodes.
+    pub fn load_certificates(directory: &Path) -> anyhow::Result<Self> {
+        Ok(Self { tls: Some(load_tls(directory)?), ..Self::default() })
+    }
+
     /// Returns the TLS configuration for accepted connections, or `None` for plaintext.
     pub fn get_server_tls(&self) -> Option<Arc<ServerConfig>> {
         self.tls.as_ref().map(|tls| tls.server.clone())

@@ -27,8 +27,8 @@ pub struct FrontendOptions {
     /// cluster of the servers at --address when they first answer.
     #[arg(long, value_name = "ID")]
     cluster: Option<ClusterId>,
-    /// The `node` directory made by `rushkv credentials create`. Clients must then use TLS and authenticate.
-    /// Required unless --listen is a loopback address.
+    /// A directory with `ca.pem`, `node.pem` and `node.key` of the `node` directory made by `rushkv credentials create`.
+    /// Clients must then use TLS and authenticate. Required unless --listen is a loopback address.
     #[arg(long, value_name = "DIR")]
     credentials: Option<PathBuf>,
     /// Authenticate clients, but use TLS neither with them nor with the servers.
@@ -67,7 +67,7 @@ impl FrontendOptions {
             load_sidecar_credentials(&mut cluster, directory)?;
         }
         if let Some(directory) = self.credentials.as_ref().filter(|_| !self.plaintext) {
-            let security = Security::load(directory, true)?;
+            let security = Security::load_certificates(directory)?;
             (cluster.tls, tls) =
                 (security.get_client_tls(), security.get_server_tls().map(TlsAcceptor::from));
             start_reloader(security.clone(), move || security.reload_certificates(), print_result)?;
