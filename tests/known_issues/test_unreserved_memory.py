@@ -104,6 +104,26 @@ class UnreservedMemoryTest(unittest.TestCase):
             list(executor.map(write_values, list_partition_keys(16)))
         self.assert_peak_within(cluster.servers, 128, 2)
 
+    @known_issue("exceeds the limit", depends_on_race=True)
+    def test_concurrent_reads_of_large_collections_stay_within_the_limit(self) -> None:
+        cluster, keys = self.start_cluster(12), list_partition_keys(12)
+        writer = self.connect_proxy(cluster)
+        source = (
+            "for index = 1, 200 do redis.call('HSET', KEYS[1], ARGV[1] + index, string.rep('x', 10000)) end"
+        )
+        for key in keys:
+            for first_field in range(0, 2_000, 200):
+                execute_until_success(writer, "EVAL", source, 1, key, first_field)
+        addresses = {key: cluster.fetch_primary(key).address for key in keys}
+
+        def read_hash(key: str) -> None:
+            with contextlib.closing(Connection(addresses[key])) as connection, contextlib.suppress(OSError):
+                connection.execute_command("HGETALL", key)
+
+        with ThreadPoolExecutor(96) as executor:
+            list(executor.map(read_hash, keys * 8))
+        self.assert_peak_within(cluster.servers, MEMORY_MIB, 0)
+
     def test_group_reads_a_backlog_without_count_within_the_limit(self) -> None:
         cluster = self.start_cluster(1)
         connection = self.connect_proxy(cluster)

@@ -100,3 +100,32 @@ impl Confirmations {
         confirmed.map(|(_, request)| request).collect()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn create_request(store: u64) -> ConfirmationRequest {
+        let member = Member { store: StoreId(store), incarnation: 1 };
+        ConfirmationRequest { member, reply_address: Address::new(), round: 1 }
+    }
+
+    #[test]
+    fn interval_grows_with_the_recent_requesters_and_not_with_the_stores() {
+        let mut confirmations = Confirmations::new(1);
+        confirmations.record_changes(&(1..=1_000).map(StoreId).collect::<Vec<_>>(), 2);
+        let mut measure_interval = |requester_count, period_index: u32| {
+            let now = Instant::default() + REQUESTER_PERIOD * period_index;
+            (1..=requester_count).for_each(|store| confirmations.add_request(create_request(store), now));
+            let ManagerReply::Confirmation { extensions, .. } =
+                confirmations.build_reply(&create_request(1), 2)
+            else {
+                panic!("the reply is no confirmation")
+            };
+            extensions.get::<ConfirmationDetails>().unwrap().unwrap().min_interval
+        };
+        let intervals =
+            [(1, 0), (300, 1), (1, 2), (1, 3)].map(|(count, index)| measure_interval(count, index));
+        assert_eq!(intervals, [1, 300, 300, 1].map(|count| INTERVAL_PER_REQUESTER * count));
+    }
+}

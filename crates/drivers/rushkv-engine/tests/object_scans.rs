@@ -22,6 +22,8 @@ const OBJECT_COUNT: u64 = 6_000;
 /// One object in this many spans several blocks.
 const LARGE_OBJECT_INTERVAL: u64 = 500;
 const ELEMENT_END: u64 = 1_000;
+const COMPACTION_TIMEOUT: Duration = Duration::from_secs(90);
+const MAX_WRITE_COUNT: usize = 1_000;
 
 fn build_key(object: u64, element: u64) -> Vec<u8> {
     [&[1; OBJECT_PREFIX_BYTES - 8][..], &object.to_be_bytes(), &element.to_be_bytes()].concat()
@@ -191,9 +193,18 @@ fn scans_match_the_model_before_during_and_after_a_compaction() {
         fixture.write_objects(20);
         check_all_objects(&mut fixture);
         let old_tables = fixture.list_tables();
-        let deadline = Instant::now() + Duration::from_secs(90);
+        // Merges reach those after 2 to about 200 writes, so the timeout applies to each compaction.
+        let (mut tables, mut compacted_at, mut write_count) = (old_tables.clone(), Instant::now(), 0);
         while old_tables.iter().all(|path| path.exists()) {
-            assert!(Instant::now() < deadline, "no compaction has replaced any of {old_tables:?}");
+            if tables.iter().any(|path| !path.exists()) {
+                compacted_at = Instant::now();
+            }
+            assert!(
+                compacted_at.elapsed() < COMPACTION_TIMEOUT,
+                "no compaction has replaced any of {tables:?}"
+            );
+            assert!(write_count < MAX_WRITE_COUNT, "no compaction has replaced any of {old_tables:?}");
+            (tables, write_count) = (fixture.list_tables(), write_count + 1);
             // With open snapshots, the compaction keeps several versions of a key, also in different blocks.
             fixture.engine.open_snapshot();
             fixture.write_objects(5);
@@ -238,4 +249,21 @@ fn filters_spare_absent_objects_their_blocks_and_a_damaged_block_is_an_error() {
     assert!(matches!(result, Err(StorageError::DamagedTable(_))), "{result:?}");
     assert_eq!(inline_entries, None);
     assert_eq!(fixture.check_objects(79..80), 100);
+}
+
+/// The filters list only objects, so the test for a new member reads a block of each run that has a part of its collection.
+#[test]
+#[should_panic(expected = "the lookup has read a block")]
+fn known_issue_filters_spare_an_absent_element_no_block() {
+    let fixture = Fixture::new(8 << 20, false);
+    // Elements 78 and 80 are in the fifth block.
+    let mut batch = WriteBatch::default();
+    (0..ELEMENT_END)
+        .step_by(2)
+        .for_each(|element| batch.push_operation(&[&build_key(1, element)], Some(&[0; 1_000])));
+    fixture.engine.write_batch(&batch).unwrap();
+    let table = OpenOptions::new().write(true).open(&fixture.list_tables()[0]).unwrap();
+    table.write_all_at(b"damage", 40_000).unwrap();
+    let (result, _) = fixture.scan_keys(&(build_key(1, 79)..build_key(1, 80)), 1);
+    assert!(!matches!(result, Err(StorageError::DamagedTable(_))), "the lookup has read a block");
 }

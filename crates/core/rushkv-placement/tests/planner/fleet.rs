@@ -7,7 +7,7 @@ use rushkv_placement::{
     place_partitions, plan_moves,
 };
 use rushkv_types::storage::DiskSpace;
-use rushkv_types::{ClusterMap, Member, Random, StoreId, StoreInfo, StoreRecord, StoreState};
+use rushkv_types::{ClusterMap, Member, PartitionId, Random, StoreId, StoreInfo, StoreRecord, StoreState};
 
 #[derive(Clone)]
 pub struct Fleet {
@@ -15,6 +15,7 @@ pub struct Fleet {
     pub availability: BTreeMap<StoreId, Availability>,
     pub disks: BTreeMap<StoreId, DiskSpace>,
     pub primary_limits: BTreeMap<StoreId, usize>,
+    pub former_members: BTreeMap<PartitionId, Vec<StoreId>>,
     pub groups: GroupAssignment,
     pub group_size: usize,
     pub loads: Vec<PartitionLoad>,
@@ -59,6 +60,7 @@ impl Fleet {
             availability: BTreeMap::new(),
             disks: BTreeMap::new(),
             primary_limits: BTreeMap::new(),
+            former_members: BTreeMap::new(),
             groups: GroupAssignment::new(),
             group_size,
             loads: vec![
@@ -105,7 +107,7 @@ impl Fleet {
             disks: &self.disks,
             loads: &self.loads,
             primary_limits: &self.primary_limits,
-            former_members: &BTreeMap::new(),
+            former_members: &self.former_members,
             groups: &self.groups,
             group_size: self.group_size,
             is_balance_paused: false,

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use fleet::{Fleet, Totals};
 use rushkv_placement::Availability;
-use rushkv_types::{StoreInfo, StoreState};
+use rushkv_types::{PartitionId, StoreInfo, StoreState};
 
 fn count_shared_domains(fleet: &Fleet, get_domain: fn(&StoreInfo) -> &String) -> usize {
     let partitions = fleet.map.partitions.iter().filter(|configuration| {
@@ -323,6 +323,23 @@ fn full_target_list_gets_a_working_target_during_a_mass_failure() {
     assert!(
         plan.ready.iter().any(|planned| planned.partition.0 == 0 && planned.targets.contains(&spare_store))
     );
+}
+
+#[test]
+fn working_holder_replaces_an_absent_target_while_a_log_replica_is_the_primary() {
+    let mut fleet = Fleet::new(1, 6, 1, 1, 1);
+    let configuration = &mut fleet.map.partitions[0];
+    let primary = configuration.primary.store;
+    let mut holders = fleet.stores.clone();
+    holders.retain(|store| *store != primary);
+    (configuration.backups, configuration.log_replicas) = (Vec::new(), vec![primary]);
+    configuration.targets = [&[primary], &holders[..4]].concat();
+    // With two working targets, no urgent repair adds the last holder.
+    for store in &holders[1..4] {
+        fleet.availability.insert(*store, Availability::Lost);
+    }
+    fleet.former_members.insert(PartitionId(0), holders.clone());
+    assert!(fleet.compute_plan().ready.iter().any(|planned| planned.targets.contains(&holders[4])));
 }
 
 #[test]

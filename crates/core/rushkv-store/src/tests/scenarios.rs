@@ -584,6 +584,20 @@ fn tombstones_beyond_their_budget_become_range_deletions() {
     }
 }
 
+/// A disk with almost no free space has no budget, and the engine keeps about 280 bytes per range until a compaction.
+#[test]
+#[should_panic(expected = "each collection has a range deletion")]
+fn known_issue_range_deletions_without_a_tombstone_budget_are_unbounded() {
+    const COLLECTION_COUNT: usize = 5_000;
+    let mut harness = open_harness(64 << 20);
+    (0..COLLECTION_COUNT).for_each(|index| drop(harness.run_command(&format!("SADD set{index} a b c d"))));
+    harness.run_checkpoint();
+    (0..COLLECTION_COUNT).for_each(|index| drop(harness.run_command(&format!("DEL set{index}"))));
+    let range_count: usize =
+        collect_parts(&harness, 0).iter().map(|part| part.get_deleted_ranges().len()).sum();
+    assert!(range_count < COLLECTION_COUNT, "each collection has a range deletion");
+}
+
 #[test]
 fn counts_and_ranks_of_cached_members_stay_on_the_event_loop() {
     let mut harness = open_harness(1 << 30);
