@@ -96,6 +96,7 @@ class FeedConsumer:
         self.command = [cluster.executable, "changes", f"--address={cluster.address}", "--from-start"]
         self.command += [f"--credentials={cluster.secrets}/clients/{user}", f"--cursor={self.path}.cursor"]
         self.command += options
+        self.has_crashed = False
         self.start_process()
 
     def start_process(self) -> None:
@@ -106,15 +107,25 @@ class FeedConsumer:
         self.process.terminate()
         assert self.process.wait() in (0, -signal.SIGTERM), f"{self.command} has failed"
 
+    def kill_process(self) -> None:
+        self.process.kill()
+        assert self.process.wait() == -signal.SIGKILL, f"{self.command} has failed"
+        self.has_crashed = True
+
+    def read_lines(self) -> list[str]:
+        """Omits repeated events only after a crash, which permits them."""
+        lines = self.path.read_text().splitlines()
+        return list(dict.fromkeys(lines)) if self.has_crashed else lines
+
     def check_events(self, history: TypedHistory, has_been_standby: bool = False) -> Iterator[str]:
         def has_last_writes() -> bool:
-            text = self.path.read_text()
-            return text.count('}sequence"') >= sum(map(len, history.writes.values()))
+            write_count = sum('}sequence"' in line for line in self.read_lines())
+            return write_count >= sum(map(len, history.writes.values()))
 
         with contextlib.suppress(TimeoutError):
             wait_until(has_last_writes, "the last events", 20)
         self.stop_process()
-        lines = self.path.read_text().splitlines()
+        lines = self.read_lines()
         print_event(f"{self.path.name} has {len(lines)} events")
         yield from history.check_feed(lines, has_been_standby)
 

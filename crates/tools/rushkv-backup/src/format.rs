@@ -149,3 +149,8 @@ pub fn parse_command(parser: &mut RequestParser, input: &[u8]) -> anyhow::Result
         _ => bail!("it holds bytes that are not a command"),
     }
 }
+
+/// Returns the key of a command that [`parse_command`] accepts. It need not be the first argument.
+pub fn find_key<'a>(arguments: &'a [&'a [u8]]) -> &'a [u8] {
+    resolve_command(arguments).expect("parse_command has resolved the command").get_keys()[0]
+}

@@ -24,7 +24,7 @@ use serde::Serialize;
 use super::TransferLimits;
 use super::archive::{Archive, ArchiveOptions};
 use super::create::RETRY_TIMEOUT;
-use super::format::{create_parser, parse_command};
+use super::format::{create_parser, find_key, parse_command};
 use super::lease::{Expiry, Lease};
 use super::rebuilder::{History, OpenEngine, Rebuilder};
 use super::restore::{Batch, Records, SourceHistory, advance_versions};
@@ -481,7 +481,8 @@ impl Restore<'_> {
             let (mut commands, mut parser) = (&chunk[..], create_parser());
             while let Some((slot, length)) = parse_command(&mut parser, commands)? {
                 let command = commands.split_off(..length).expect("the parser has consumed this much");
-                let key = split_arguments(command)[1];
+                let arguments = split_arguments(command);
+                let key = find_key(&arguments);
                 if is_reserved_key(key) {
                     reserved_keys.insert(key.to_vec());
                     continue;

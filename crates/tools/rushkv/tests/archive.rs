@@ -745,6 +745,23 @@ fn restore_of_a_hash_key_is_one_transaction_and_fails_if_a_key_is_created_meanwh
 }
 
 #[test]
+fn restore_of_a_hash_key_with_an_empty_stream_changes_no_other_key() {
+    let directory = create_memory_directory();
+    let cluster = start_archived_cluster(&[format!("archive={}", directory.path().display())]);
+    let archive = format!("--archive={}", directory.path().display());
+    cluster.execute_line("XADD {inbox}:events MAXLEN 0 7-7 field value");
+    let time = wait_for_archive(&cluster, &archive);
+    cluster.execute_line("DEL {inbox}:events");
+    // The subcommand with which a restore creates such a stream.
+    cluster.execute_line("SET CREATE unrelated");
+    let restore = format!("archive restore {archive} --time {time} --hash-key inbox --apply");
+    let output = cluster.run_admin_line(&restore).unwrap();
+    assert!(output.trim_end().ends_with("first keys: {inbox}:events"), "{output}");
+    assert_eq!(cluster.execute_line("EXISTS CREATE").as_integer(), Some(1));
+    assert_eq!(cluster.execute_line("EXISTS {inbox}:events").as_integer(), Some(1));
+}
+
+#[test]
 fn restore_of_9000_deleted_keys_of_a_hash_key_is_one_transaction() {
     let directory = create_memory_directory();
     let cluster = start_archived_cluster(&[format!("archive={}", directory.path().display())]);
