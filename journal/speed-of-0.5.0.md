@@ -101,3 +101,8 @@ Commits e7a13d44 and 2b55a581 alternated four times with [the same commands](#me
 | Read p99 there | 7.5 (5.8 to 29) | 7.0 (4.2 to 19) |
 
 The two bold figures may be regressions, and are not diagnosed. The first is one period of 6 s per run, whose spread [misled an earlier comparison](#the-tail-of-redis-connections).
+
+Six more bulk loads ran on the code of b576da35. Five took 110 to 123 s without an eviction or a failover. The sixth had 415 evictions and 342 failovers, while the host withheld 740 vCPU-seconds.
+
+[Four alternating runs of the optimized executables](../docs/results/performance.md#this-release) of b4d11203 and b576da35 do not show the first regression: the median read p99 of eight periods of 10 s was 5.7 ms against 5.3,
+and the worst 31 against 134. The native write p99 had a median of 6.4 ms against 5.5, inside the range of 0.4.0. The 3.5 to 4.0 ms that 0.4.0 had on an earlier host did not repeat, so the README no longer claims them.
