@@ -30,3 +30,11 @@ A server sheds replicas above 80% of its capacity and receives them up to 70%, s
 endless moves while the planner ignored the bytes that were already leaving a server. These rules are tested on the planner alone, in `tests/planner/space.rs`.
 
 Not built: a receiver that declines copies.
+
+## Writes resume without a deletion
+
+A tester's script fills disks of 400 MiB, and expects `OOM` for 70 more seconds before it checks the alerts. It stopped early in 3 of 4 runs of b576da35, and had passed on e7a13d44. That is no regression.
+In four more runs with a sample per second (measured), three passed with `RushKVDiskFull` pending or firing. In the fourth, the release of log segments and a compaction shrank the last full server from 181 to 171 MiB.
+With 230 MiB of free and reserved space, it exceeded the 228 MiB at which the level `Full` ends, and accepted writes again. Those had space, and the level stayed `Low`, which has its own alert.
+
+The script stops filling at the first lasting refusal, so every run ends within a few MiB of that threshold. Why e7a13d44 stayed below it was not measured: the rule for the levels has not changed, but the limit of the log can now start a checkpoint earlier.

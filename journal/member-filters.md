@@ -71,4 +71,6 @@ The builds alternated on one directory, so the tables that 301d2af5 wrote lacked
 
 One limit on the reads in flight for all threads of a server, below the depth at which log writes wait. With it, overlapping pages should keep their gain. The filters need a way to list members that were written while their collection was small.
 
+`known_issue_filters_spare_an_absent_element_no_block` shows the read of a new member. No test saturates a device.
+
 A warm inbox below 256 elements is loaded whole, with one block from each run that has one of its messages. Those are most of the remaining reads (calculated). The virtual disk saturates at about 50,000 per second, and three servers share it.

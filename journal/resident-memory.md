@@ -133,3 +133,18 @@ Taking turns did not slow the bursts: the 16 writes took 6.7 s instead of 8.4, a
 - **Not built: a reservation on each backup.** A primary logs one write beyond its budget, so a server holds three on average, however large the cluster. It holds more if it is the backup of many busy primaries.
   That needs a message, and an order that prevents a deadlock between two backups.
 - **128 MiB cannot hold writes of 14 MB this way.** The empty process takes 37 MiB, waiting requests up to 67, three logs 42, and the payload, the cache and a checkpoint 56.
+
+## Repairs under a mixed load
+
+The known issues listed 590 MiB of 512, from the time when repairs alone reached 490 of 256. That no longer shows. Two of four preloaded servers were killed under `rushkv bench`, and the peaks of the others
+were read once each partition had two full copies (measured, one run each, in tmpfs, at load averages of 40 to 60 on 8 cores).
+
+| Workload | Offered ops/s | `--memory` | Peaks, MiB |
+|---|---|---|---|
+| `flat.json` | 10,000 | 256 | 217, 213 |
+| `flat.json` | 40,000 | 256 | 213, 220 |
+| `peak.json` | 40,000 | 512 | 450, 436 |
+
+So the entry is removed. The load of the original run was not recorded, and a faster machine was not tried.
+
+Concurrent reads of large collections still exceed the limit: 96 `HGETALL`s of 20 MB reached 300 to 359 MiB of 256 (`test_concurrent_reads_of_large_collections_stay_within_the_limit`). No fix was tried.
