@@ -6,4 +6,4 @@
   An error in a value names its key.
 - **Tests:** `test_import_of_a_stream_writes_nothing_before_the_finalization`, `error_in_a_value_names_its_key_whether_or_not_that_is_selected`.
 - **Cost:** the change feed has two more events.
-- **Open:** an unknown type has an unknown size, so it cannot be skipped (`known_issue_hash_template_makes_a_file_unreadable`).
+- **Later:** [template hashes](0.5.0-import-of-templates-and-idle-consumers.md).

@@ -1,8 +1,10 @@
 //! An RDB file: a signature with the version, keys between opcodes, and a checksum.
 
 use crate::reader::Reader;
+use crate::value::FIRST_VALKEY_VERSION;
 use crate::{Bytes, CHECKSUM, Error, Result, Value};
 
+const REDIS_HASH_TEMPLATE: u8 = 242;
 const SLOT_SIZES: u8 = 244;
 const FUNCTION_LIBRARY: u8 = 245;
 const MODULE_DATA: u8 = 247;
@@ -86,6 +88,7 @@ impl<'a> FileReader<'a> {
         let (reader, mut expires_at) = (&mut self.reader, None);
         loop {
             match reader.input.read_byte()? {
+                REDIS_HASH_TEMPLATE if reader.version < FIRST_VALKEY_VERSION => reader.read_template()?,
                 SLOT_SIZES => reader.input.skip_lengths(3)?,
                 FUNCTION_LIBRARY => return Ok(Some(Record::FunctionLibrary(reader.read_string()?))),
                 MODULE_DATA => reader.skip_module_data()?,

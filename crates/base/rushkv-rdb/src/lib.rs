@@ -9,6 +9,7 @@ mod payload;
 mod reader;
 mod stream;
 mod stream_encoding;
+mod template;
 mod value;
 
 use std::borrow::Cow;

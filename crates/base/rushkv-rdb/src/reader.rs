@@ -1,5 +1,7 @@
 //! The primitives of the format: lengths, and plain, integer and LZF-compressed strings.
 
+use std::collections::BTreeMap;
+
 use crate::{Bytes, Error, Result};
 
 const LZF_TAG: u8 = 0xc3;
@@ -51,13 +53,15 @@ pub(crate) struct Reader<'a> {
     pub(crate) input: Input<'a>,
     /// Selects between Redis's and Valkey's meanings of the type numbers from 22 on.
     pub(crate) version: u16,
+    /// The field names of each hash template so far, by its id.
+    pub(crate) templates: BTreeMap<usize, Vec<Bytes<'a>>>,
     limit_bytes: usize,
     decoded_bytes: usize,
 }
 
 impl<'a> Reader<'a> {
     pub(crate) fn new(input: &'a [u8], version: u16, limit_bytes: usize) -> Self {
-        Self { input: Input(input), version, limit_bytes, decoded_bytes: 0 }
+        Self { input: Input(input), version, templates: BTreeMap::new(), limit_bytes, decoded_bytes: 0 }
     }
 
     /// Counts a decoded string of `length` bytes against the limit.

@@ -2,6 +2,7 @@
 
 use crate::packed::Packing::{self, Intset, Listpack, Ziplist, Zipmap};
 use crate::reader::Reader;
+use crate::template::{TEMPLATE_ARRAY_REFERENCE, TEMPLATE_LISTPACK};
 use crate::{Bytes, Error, Result, Value};
 
 pub(crate) const STRING: u8 = 0;
@@ -77,6 +78,9 @@ impl<'a> Reader<'a> {
             }
             REDIS_EXPIRING_HASH_LISTPACK if !is_valkey => self.read_expiring_listpack()?,
             REDIS_ARRAY if !is_valkey => self.skip_array()?,
+            TEMPLATE_LISTPACK..=TEMPLATE_ARRAY_REFERENCE if !is_valkey => {
+                self.read_template_hash(type_number)?
+            }
             _ => return Err(Error::UnknownType(type_number)),
         })
     }

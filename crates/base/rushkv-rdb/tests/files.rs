@@ -34,11 +34,32 @@ fn error_in_a_value_names_its_key_whether_or_not_that_is_selected() {
 }
 
 #[test]
-#[should_panic(expected = "UnknownType(242)")]
-fn known_issue_hash_template_makes_a_file_unreadable() {
+fn reads_each_encoding_of_a_hash_with_a_template() {
     // The records that Redis 8.12.2 saves after `SET other 1`, `HIMPORT PREPARE fs a b` and `HIMPORT SET k fs 1 2`.
-    let file = b"REDIS0017\xf2\0\x02\x01a\x01b\xfe\0\xfb\x02\0\0\x05other\xc0\x01\
-        \x1e\x01k\x0d\x0d\0\0\0\x03\0\0\x01\x01\x01\x02\x01\xff\xff\0\0\0\0\0\0\0\0";
+    let (start, end) =
+        (b"REDIS0017\xf2\0\x02\x01a\x01b\xfe\0\xfb\x02\0\0\x05other\xc0\x01", b"\xff\0\0\0\0\0\0\0\0");
+    let saved_record = b"\x1e\x01k\x0d\x0d\0\0\0\x03\0\0\x01\x01\x01\x02\x01\xff";
+    let packed_names = b"\0\x0d\x0d\0\0\0\x02\0\x81a\x02\x81b\x02\xff";
+    let read_hash = |record: &[&[u8]]| {
+        let file = [start, &record.concat()[..], end].concat();
+        let expected = Value::Hash(
+            [("a", "1"), ("b", "2")].map(|(name, value)| (to_bytes(name), to_bytes(value))).into(),
+        );
+        read_entries(&file).map(|entries| assert!(entries.len() == 2 && entries[&b"k"[..]].value == expected))
+    };
+    assert_eq!(read_hash(&[saved_record]), Ok(()));
+    assert_eq!(read_hash(&[b"\x1d\x01k", packed_names, &saved_record[3..]]), Ok(()));
+    assert_eq!(read_hash(&[b"\x1f\x01k\x01\x02\x01a\x01b\x011\x012"]), Ok(()));
+    assert_eq!(read_hash(&[b"\x20\x01k\0\x011\x012"]), Ok(()));
+    // An unknown template, and one with too few names.
+    assert!(matches!(read_hash(&[b"\x20\x01k\x01\x011\x012"]), Err(Error::Malformed(_))));
+    assert!(matches!(read_hash(&[b"\x1d\x01k\x01\x01\x01a", &saved_record[3..]]), Err(Error::Malformed(_))));
+}
+
+#[test]
+#[should_panic(expected = "UnknownType(33)")]
+fn known_issue_type_after_redis_8_10_makes_a_file_unreadable() {
+    let file = b"REDIS0017\0\x05other\xc0\x01\x21\x01k\0\xff\0\0\0\0\0\0\0\0";
     assert!(read_entries(file).unwrap().contains_key(&b"other"[..]));
 }
 

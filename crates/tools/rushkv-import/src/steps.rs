@@ -219,7 +219,8 @@ impl Target {
     }
 
     /// Queues reads of the entries, the last id, and each group's position and pending entries. A source does not replicate
-    /// consumers without entries, nor all times and counts of deliveries, so those are not compared.
+    /// all times and counts of deliveries, so those are not compared. Nor does it replicate every consumer without entries, so
+    /// those are created.
     fn check_stream(&mut self, key: &[u8], stream: &StreamValue<'_>, tag: Tag) -> anyhow::Result<()> {
         let write_id = |reply: &mut ReplyWriter<'_>, id: StreamId| reply.write_bulk(id.to_string());
         self.check_reply(tag, &[b"XLEN", key], |reply| reply.write_unsigned(stream.counters.length))?;
@@ -254,6 +255,10 @@ impl Target {
             self.check_reply(tag, &[b"RKV.XLASTID", key, &group.name], |reply| {
                 write_id(reply, group.position.last_id)
             })?;
+            for consumer in group.consumers.iter().filter(|consumer| consumer.pending_entries.is_empty()) {
+                let arguments = [b"XGROUP", &b"CREATECONSUMER"[..], key, &group.name, &consumer.name];
+                self.push_command(key, &arguments, Expectation::Attempted(tag))?;
+            }
             let owners = || group.consumers.iter().filter(|consumer| !consumer.pending_entries.is_empty());
             let ids = || owners().flat_map(|consumer| &consumer.pending_entries).map(|entry| entry.0);
             self.check_reply(tag, &[b"XPENDING", key, &group.name], |reply| {

@@ -226,6 +226,23 @@ fn follows_a_flush_and_deadlines_that_pass_during_its_lag() {
 }
 
 #[test]
+fn live_import_has_the_consumers_that_have_received_no_entry() {
+    let (source, cluster) = (Valkey::start(""), TestCluster::start(3));
+    source.run_script("XGROUP CREATE stream g $ MKSTREAM");
+    let importer = Importer::start(&cluster, &["--source", &source.get_address()]);
+    importer.wait_for_output(READY);
+    source.run_script("XREADGROUP GROUP g reader STREAMS stream >\nXAUTOCLAIM stream g claimer 0 0");
+    importer.send_signal(SIGINT);
+    importer.assert_exit(0, &["and 0 repairs"]);
+    let partitions = cluster.fetch_status().unwrap().partitions;
+    let primary = &partitions
+        [rushkv_types::get_partition(rushkv_types::compute_slot(b"stream"), partitions.len() as u32)]
+    .primary;
+    let consumers = common::PlainClient::connect(primary).execute_command("XINFO CONSUMERS stream g");
+    assert!(consumers.contains("reader") && consumers.contains("claimer"), "{consumers}");
+}
+
+#[test]
 fn cut_over_fails_on_differences_and_on_unsupported_data() {
     let (cluster, source) = (TestCluster::start(3), Valkey::start(""));
     let proxy = Proxy::start(&cluster, &[]);
