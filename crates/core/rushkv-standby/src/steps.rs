@@ -208,10 +208,12 @@ impl PairStatus {
         }
     }
 
-    /// Returns whether the other side has had a forced recovery since `side` last copied from it.
+    /// Returns whether the other side has had a forced recovery since `side` last copied from it, or is not the cluster that it copied.
     fn may_have_lost_writes(&self, side: Side) -> bool {
         let Some((source, record)) = self.get_status(side.get_other()).zip(self.find_record(side)) else {
-            return false;
+            let record = self.get_status(side).and_then(|status| status.record.as_ref());
+            return record
+                .is_some_and(|record| record.peer != Location::UNKNOWN && !record.role.is_seeding());
         };
         let is_recovered =
             |position: ReplicaPosition| position.cursor.recovery_epoch < source.cursor.recovery_epoch;
@@ -258,7 +260,7 @@ impl PairStatus {
             }
             Some(_) if replacement != Replacement::All && self.may_have_lost_writes(side) => {
                 return Err(
-                    "has a copy that may be the only one with the writes that the active side has lost; promote it, \
+                    "has a copy that may be the only one with the writes that its source has lost; promote it, \
                      or pass --replace --accept-data-loss",
                 );
             }

@@ -251,6 +251,16 @@ fn gap_is_found_without_a_replicating_agent_and_a_diverged_copy_needs_a_confirma
 }
 
 #[test]
+fn copy_of_another_cluster_needs_a_confirmation() {
+    let mut model = Model::new();
+    assert!(model.run_goal([NORTH, WEST], ATTACH).unwrap_err().contains("may be the only one"));
+    model
+        .run_goal([NORTH, WEST], Goal::Attach { side: Side::Second, replacement: Replacement::All })
+        .unwrap();
+    assert_eq!(model.replicate_pair([NORTH, WEST]).get_state(), PairState::Following);
+}
+
+#[test]
 fn copy_needs_a_confirmation_after_any_forced_recovery_of_its_source() {
     for has_record in [false, true] {
         let mut model = Model::new();

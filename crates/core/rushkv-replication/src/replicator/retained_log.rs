@@ -29,9 +29,9 @@ fn compute_log_limit(mut log_bytes: Vec<u64>, mut budget_bytes: u64) -> u64 {
     u64::MAX
 }
 
-/// When the retained logs of idle replicas were last trimmed, and to which bounds.
+/// When the retained logs of idle replicas were last trimmed, and to which bounds. Then the first checkpoint with a policy.
 #[derive(Default)]
-pub(super) struct TrimSchedule(Option<(RunTime, Option<LogRetention>)>);
+pub(super) struct TrimSchedule(Option<(RunTime, Option<LogRetention>)>, Option<RunTime>);
 
 /// The state of a cursor in the log of a primary.
 pub enum LogProgress {
@@ -88,7 +88,12 @@ impl Replicator {
                 .visit_all(|replica| replica.state.is_dirty |= replica.state.retained_bytes > *max_bytes);
         }
         let now = self.is_registered().then(|| self.get_wall_time(self.context.clock.now));
-        Some(RetentionUpdate { bounds, now })
+        // Nobody could read the logs while the cluster was down, so they last for a whole retention after a restart.
+        let run_time = self.context.get_run_time();
+        let uptime = run_time - *self.trim_schedule.1.get_or_insert(run_time);
+        let is_age_limited = self.context.checkpoint.disk_space.level == SpaceLevel::Full
+            || bounds.is_some_and(|bounds| uptime >= Duration::from_millis(bounds.duration_ms));
+        Some(RetentionUpdate { bounds, now, is_age_limited })
     }
 
     /// Returns the size that each log retains even if all others grow, and the disk becomes almost full.

@@ -65,6 +65,8 @@ pub(crate) struct RetentionUpdate {
     /// Without it, the checkpoint deletes them.
     pub bounds: Option<LogRetention>,
     pub now: Option<WallTime>,
+    /// Without it, only the size bound trims.
+    pub is_age_limited: bool,
 }
 
 impl RetentionUpdate {
@@ -163,7 +165,11 @@ impl RetentionUpdate {
             }
         }
         let is_expired = |mark: &Mark| {
-            self.now.zip(mark.time).is_some_and(|(now, time)| now.saturating_sub(time) > bounds.duration_ms)
+            self.is_age_limited
+                && self
+                    .now
+                    .zip(mark.time)
+                    .is_some_and(|(now, time)| now.saturating_sub(time) > bounds.duration_ms)
         };
         while let Some(index) = marks.iter().position(|mark| mark.total_bytes > marks[0].total_bytes)
             && (is_expired(&marks[index]) || end.total_bytes - marks[0].total_bytes > bounds.max_bytes)
@@ -262,7 +268,8 @@ mod tests {
         let (mut log, mut marks) = (EntryLog::default(), Vec::new());
         for second in 0..checkpoint_count {
             let (previous, entry) = (log.get_last(), log.push_entry(Epoch::FIRST, &[0; 100]));
-            let update = RetentionUpdate { bounds: Some(bounds), now: Some(second * 1_000) };
+            let update =
+                RetentionUpdate { bounds: Some(bounds), now: Some(second * 1_000), is_age_limited: true };
             marks = update.advance_marks(
                 marks,
                 bounds,
@@ -289,7 +296,7 @@ mod tests {
             |marks, (previous, max_bytes)| {
                 let bounds = LogRetention { duration_ms: u64::MAX, max_bytes };
                 let entries = log.get_range(previous.version, log.get_last().version);
-                RetentionUpdate { bounds: Some(bounds), now: Some(0) }
+                RetentionUpdate { bounds: Some(bounds), now: Some(0), is_age_limited: true }
                     .advance_marks(marks, bounds, previous, &entries)
             },
         );

@@ -71,8 +71,8 @@ fn retained_log_is_bounded_and_is_deleted_when_the_feed_is_off() {
     );
 }
 
-#[test]
-fn expired_entries_without_a_write_are_no_gap() {
+/// Checks that a consumer that has read all writes has no gap once the entries of `log_entries` have expired.
+fn check_cursor_after_expiry(log_entries: impl Fn(&mut Script)) {
     let script = &mut Script::start_cluster(1, |plan| plan.tuning.checkpoint_interval_ms = 100);
     let retention = Some(LogRetention { duration_ms: 10_000, ..LogRetention::default() });
     script.execute_admin_request(&AdminRequest::SetLogRetention { retention });
@@ -81,14 +81,44 @@ fn expired_entries_without_a_write_are_no_gap() {
     script.wait_until(|script| measure_retained_bytes(script) > 1_000);
     let replicator = script.simulation.cluster.get_replicator(script.get_primary()).unwrap();
     let cursor = replicator.get_commit_cursor(PartitionId(0));
-    // The next primary logs an empty entry.
-    script.inject_fault(&[script.get_primary()], POWER_LOSS, 500);
+    log_entries(script);
     script.run_for(30_000);
     assert!(measure_retained_bytes(script) < 1_000, "the write has not expired");
     let replicator = script.simulation.cluster.get_replicator(script.get_primary()).unwrap();
     let log = replicator.open_retained_log(PartitionId(0), Some(cursor)).unwrap().unwrap();
     let engine = script.simulation.world.machines[script.get_primary()].device.get_engine();
-    log.visit_entries(engine, &mut |_, _| Ok(true)).unwrap().unwrap_or_else(|gap| panic!("{gap}"));
+    log.visit_entries(engine, &mut |_, _| Ok(true))
+        .unwrap()
+        .unwrap_or_else(|gap| panic!("the consumer has a gap: {gap}"));
+}
+
+#[test]
+fn expired_entries_without_a_write_are_no_gap() {
+    // The next primary logs an empty entry.
+    check_cursor_after_expiry(|script| _ = script.inject_fault(&[script.get_primary()], POWER_LOSS, 500));
+}
+
+#[test]
+#[should_panic(expected = "the consumer has a gap")]
+fn known_issue_expired_entry_with_only_an_internal_record_is_a_gap() {
+    check_cursor_after_expiry(|script| _ = script.execute_command("RKV.ONCE absent id DEL absent"));
+}
+
+#[test]
+fn writes_stay_for_one_retention_after_a_longer_outage() {
+    let script = &mut Script::start_cluster(1, |plan| plan.tuning.checkpoint_interval_ms = 100);
+    let retention = Some(LogRetention { duration_ms: 10_000, ..LogRetention::default() });
+    script.execute_admin_request(&AdminRequest::SetLogRetention { retention });
+    script.run_for(1_000);
+    script.execute_command(&format!("SET key {}", "v".repeat(1_000)));
+    script.wait_until(|script| measure_retained_bytes(script) > 1_000);
+    script.run_for(1_000);
+    script.inject_fault(&script.get_members(), POWER_LOSS, 15_000);
+    script.run_for(22_000);
+    script.execute_command("GET key");
+    assert!(measure_retained_bytes(script) > 1_000, "the write has expired");
+    script.run_for(10_000);
+    assert!(measure_retained_bytes(script) < 1_000, "the write has not expired");
 }
 
 fn set_disk_space(script: &mut Script, space: DiskSpace) {
