@@ -6,4 +6,4 @@
 - **Rejected:** deleting the listed keys whose version precedes the transaction. A key that was created before it and changed after it looks like a new one. No
   watch covers the creation of unknown keys.
 - **Test:** `restore_of_a_hash_key_is_one_transaction_and_fails_if_a_key_is_created_meanwhile`.
-- **Remains:** nothing refuses an application's writes during a restore.
+- **Later:** [every restore checks its result](0.5.0-restore-succeeds-with-foreign-writes.md).

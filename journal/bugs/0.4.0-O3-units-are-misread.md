@@ -5,4 +5,4 @@
 - **Fix:** a rate refuses a capital prefix with a small `b`. Sizes accept `Ki` to `Ti`. Durations accept sums, weeks and capitals, except `M`, which may mean months.
 - **Tests:** `rate_in_bits_is_refused`, `parses_sums_of_units_and_rejects_ambiguous_durations`.
 - **Cost:** a server whose configuration has such a rate does not start until it is corrected.
-- **Open:** a bucket's prefix is percent-encoded (`known_issue_prefix_is_stored_percent_encoded`). A plain fix would hide the archives that 0.4.0 has written.
+- **Later:** [a bucket's prefix](0.5.0-bucket-prefix-and-errors.md).

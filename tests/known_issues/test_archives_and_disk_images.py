@@ -103,7 +103,6 @@ class ArchiveTest(ClusterTestCase):
         reply = self.connect_proxy(target).execute_command("RKV.ONCE", "other", "id", "INCR", "other")
         self.assertNotIn("before a restore", str(reply))
 
-    @known_issue("the status omits the abandoned restore")
     def test_status_reports_an_abandoned_restore(self) -> None:
         # At this rate, the restore of the value takes a minute.
         arguments = [*self.write_archived_value("v" * (4 << 20)), "--max-rate=64KiB"]
@@ -119,9 +118,20 @@ class ArchiveTest(ClusterTestCase):
             return has_pin()
 
         wait_until(abandon_restore, "an abandoned restore")
-        time.sleep(2)
-        output = self.source.try_admin("status").stdout
-        self.assertRegex(output, "restore|prun", "the status omits the abandoned restore")
+        self.source.run_admin("archive", "disable")
+        self.source.run_admin("archive", "enable", "--retention=2s")
+        connection = self.connect_proxy(self.source)
+
+        def reports_restore() -> bool:
+            execute_until_success(connection, "INCR", "counter")
+            # This forces the checkpoint that the next snapshot needs. Only that lets older objects expire.
+            self.source.try_admin("verify")
+            return "an unfinished restore suspends the pruning" in self.source.try_admin("status").stdout
+
+        wait_until(reports_restore, "a warning of the restore")
+        for pin in self.archive_directory.glob("progress/pin.*"):
+            pin.unlink()
+        wait_until(lambda: not reports_restore(), "the end of the warning")
 
 
 class RollbackTest(ClusterTestCase):

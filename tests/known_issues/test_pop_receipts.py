@@ -35,7 +35,6 @@ class PopReceiptTest(unittest.TestCase):
         abort_pop(start_pop(cluster.fetch_primary("queue").address, "RKV.IFVERSION", f"{QUEUE}:paused", "0"))
         self.assertEqual(count_copies(connection), 1, "the item is lost")
 
-    @known_issue("0 != 1 : the item is lost", depends_on_race=True)
     def test_backup_has_the_item_of_an_undelivered_pop(self) -> None:
         (source, connection), (target, target_connection) = self.start_cluster(), self.start_cluster()
         self.assertEqual(connection.execute_command("RPUSH", QUEUE, LARGE_ITEM), 1)
@@ -44,8 +43,17 @@ class PopReceiptTest(unittest.TestCase):
         target.run_admin("restore", self.directory / "backup")
         self.assertEqual(count_copies(target_connection), 1, "the item is lost")
 
-    @known_issue("2 != 1 : the item is doubled", depends_on_race=True)
-    def test_restore_in_place_cancels_the_receipt_of_an_empty_queue(self) -> None:
+    def test_backup_has_no_item_of_a_deleted_queue(self) -> None:
+        (source, connection), (target, target_connection) = self.start_cluster(), self.start_cluster()
+        self.assertEqual(connection.execute_command("RPUSH", QUEUE, LARGE_ITEM), 1)
+        abort_pop(start_pop(source.fetch_primary("queue").address))
+        connection.execute_command("DEL", QUEUE, f"{QUEUE}:rkv-undelivered")
+        source.run_admin("backup", self.directory / "backup")
+        target.run_admin("restore", self.directory / "backup")
+        self.assertEqual(target_connection.execute_command("DBSIZE"), 0)
+
+    def start_archived_cluster(self) -> tuple[DevCluster, Connection]:
+        """Like `start_cluster`, with an item in the queue."""
         cluster, connection = self.start_cluster(f"--server-option=archive={self.directory}")
         wait_until(
             lambda: cluster.try_admin("archive", "enable", "--interval=1s").returncode == 0,
@@ -53,6 +61,10 @@ class PopReceiptTest(unittest.TestCase):
         )
         wait_until(lambda: list(self.directory.rglob("snapshots/*")), "the first snapshot")
         self.assertEqual(connection.execute_command("RPUSH", QUEUE, LARGE_ITEM), 1)
+        return cluster, connection
+
+    def wait_for_archive(self, cluster: DevCluster) -> list[str]:
+        """Returns the arguments of `admin` that restore the queue to a time after all earlier writes."""
         time.sleep(2)
         restored_time = datetime.now(UTC).strftime("%Y-%m-%dT%H:%M:%SZ")
         restore = [
@@ -60,9 +72,22 @@ class PopReceiptTest(unittest.TestCase):
             "restore",
             f"--archive={self.directory}",
             f"--time={restored_time}",
-            "--hash-key=queue",
+            # Without a hash tag, it selects the queue in a restore of all slots.
+            "--prefix={q",
         ]
         wait_until(lambda: cluster.try_admin(*restore).returncode == 0, "a restorable time")
+        return restore
+
+    @known_issue("the item is lost", depends_on_race=True)
+    def test_archive_has_the_item_of_an_undelivered_pop(self) -> None:
+        (source, _), (target, connection) = self.start_archived_cluster(), self.start_cluster()
+        abort_pop(start_pop(source.fetch_primary("queue").address))
+        target.run_admin(*self.wait_for_archive(source), "--apply")
+        self.assertEqual(connection.execute_command("DBSIZE"), 1, "the item is lost")
+
+    def test_restore_in_place_cancels_the_receipt_of_an_empty_queue(self) -> None:
+        cluster, connection = self.start_archived_cluster()
+        restore = self.wait_for_archive(cluster)
         abort_pop(start_pop(cluster.fetch_primary("queue").address))
         cluster.run_admin(*restore, "--apply")
         self.assertEqual(count_copies(connection), 1, "the item is doubled")

@@ -2,15 +2,17 @@
 
 import contextlib
 import os
+import re
 import signal
 import socket
+import tempfile
 import threading
 import time
 import unittest
 from unittest.mock import patch
 
 from connection import Connection, ErrorReply
-from dev_cluster import DevCluster, fetch_metrics, wait_until
+from dev_cluster import DevCluster, fetch_metrics, run_process, wait_until
 from known_issue import known_issue
 
 LINK_BYTES_PER_SECOND = 4e6
@@ -37,9 +39,9 @@ class SlowLinkTest(unittest.TestCase):
     def delay_data(self, data: bytes) -> None:
         """A test replaces it to hold chosen data in the relay."""
 
-    def start_relayed_cluster(self) -> DevCluster:
+    def start_relayed_cluster(self, *options: str) -> DevCluster:
         """Returns a cluster of one partition whose clients are routed through relays."""
-        cluster = self.enterContext(DevCluster(3, 1))
+        cluster = self.enterContext(DevCluster(3, 1, list(options)))
         for server in cluster.servers:
             with server.keep_stopped(signal.SIGTERM):
                 server.command.append(f"--advertise={self.start_relay(server.address)}")
@@ -75,6 +77,59 @@ class SlowLinkTest(unittest.TestCase):
         time.sleep(1)
         value = second.execute_command("GET", "key")
         self.assertNotEqual(value, b"earlier", "the uncertain write has overwritten a later one")
+
+    def test_restore_succeeds_if_a_renewal_precedes_the_reply_of_its_last_transaction(self) -> None:
+        archive = "--archive=" + self.enterContext(tempfile.TemporaryDirectory(prefix="rushkv-"))
+        cluster = self.start_relayed_cluster(f"--server-option={archive.removeprefix('--')}")
+        wait_until(
+            lambda: cluster.try_admin("archive", "enable", "--interval=200ms").returncode == 0,
+            "an enabled archive",
+        )
+        restore = ["archive", "restore", archive, "--hash-key=key"]
+        wait_until(lambda: cluster.try_admin(*restore).returncode == 0, "a restorable archive")
+
+        def delay_reply(data: bytes) -> None:
+            # This is the reply of a transaction that has deleted something. Renewals are 500 ms apart.
+            if re.search(rb"\*\d\r\n:1\r\n", data):
+                time.sleep(1)
+
+        self.enterContext(patch.object(self, "delay_data", delay_reply))
+        result = cluster.try_admin(*restore, "--apply")
+        self.assertEqual(result.returncode, 0, result.stderr)
+
+    @known_issue("the write of the failed restore has changed the result", depends_on_race=True)
+    def test_delayed_write_of_a_failed_restore_does_not_follow_the_next_restore(self) -> None:
+        cluster, is_held, release = self.start_relayed_cluster(), threading.Event(), threading.Event()
+        self.addCleanup(release.set)
+        directory = self.enterContext(tempfile.TemporaryDirectory(prefix="rushkv-"))
+        address = self.enterContext(cluster.run_proxy()).address
+        connection = self.enterContext(contextlib.closing(Connection(address)))
+
+        def execute_write(*arguments: str) -> None:
+            wait_until(lambda: connection.execute_command(*arguments) == b"OK", "a successful write")
+
+        for value in ("earlier", "later"):
+            execute_write("SET", "key", value)
+            cluster.run_admin("backup", f"{directory}/{value}")
+
+        def delay_write(data: bytes) -> None:
+            if b"earlier" in data:
+                is_held.set()
+                release.wait()
+
+        self.enterContext(patch.object(self, "delay_data", delay_write))
+        execute_write("FLUSHALL")
+        command = [cluster.executable, "admin", f"--address={cluster.address}", "restore"]
+        process = self.enterContext(run_process([*command, f"{directory}/earlier"]))
+        self.addCleanup(process.kill)
+        wait_until(is_held.is_set, "the write of the first restore")
+        process.send_signal(signal.SIGSTOP)
+        execute_write("FLUSHALL")
+        cluster.run_admin("restore", f"{directory}/later")
+        release.set()
+        time.sleep(1)
+        result = connection.execute_command("GET", "key")
+        self.assertNotEqual(result, b"earlier", "the write of the failed restore has changed the result")
 
     @known_issue("the uncertain write has overwritten a later one")
     def test_uncertain_large_write_of_a_proxy_does_not_pass_a_write_of_another_proxy(self) -> None:

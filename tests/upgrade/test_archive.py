@@ -46,11 +46,21 @@ class ArchiveTest(unittest.TestCase):
         self.assertIn("nothing was restored: servers of release 0.4.0", result.stderr)
         self.assertTrue(self.client.exists("later"))
 
+    def test_archive_that_was_disabled_before_the_finalization_needs_its_retention(self) -> None:
+        self.cluster.run_admin("archive", "enable", "--retention=30d")
+        self.cluster.run_admin("archive", "disable")
+        self.assertIn("pass --retention", self.cluster.try_admin("archive", "enable").stderr)
+        self.assertIsNone(self.cluster.fetch_status()["retention"]["archive"])
+        self.cluster.run_admin("archive", "enable", "--retention=30d")
+
     @known_issue("the retention is reset")
-    def test_archive_keeps_its_retention_while_it_is_disabled_before_the_finalization(self) -> None:
+    def test_archive_keeps_its_retention_while_it_and_the_feed_are_disabled_before_the_finalization(
+        self,
+    ) -> None:
         self.cluster.run_admin("archive", "enable", "--retention=30d")
         expected_policy = self.cluster.fetch_status()["retention"]["archive"]
         self.cluster.run_admin("archive", "disable")
+        self.cluster.run_admin("changes", "disable")
         self.cluster.run_admin("archive", "enable")
         self.assertEqual(
             self.cluster.fetch_status()["retention"]["archive"], expected_policy, "the retention is reset"

@@ -32,6 +32,8 @@ pub struct ArchiveReport {
     pub error: Option<String>,
     /// The server has left a gap within the last hour.
     pub has_gap: bool,
+    /// An unfinished restore keeps objects that have left the retention.
+    pub is_pinned: bool,
 }
 
 impl Extension for ArchiveReport {

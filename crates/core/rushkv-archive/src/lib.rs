@@ -32,7 +32,9 @@ pub use exclusion::{Exclusion, ExclusionCause};
 pub use listing::{Chain, PartitionListing, TimeRange, intersect_ranges};
 pub use names::{Generation, LogName, PartitionDirectory, SnapshotName};
 pub use pins::Pin;
-pub use progress::{ArchiveProgress, list_clusters, list_servers, read_store_time};
+pub use progress::{
+    ArchiveProgress, DIRECTORY as PROGRESS_DIRECTORY, list_clusters, list_servers, read_store_time,
+};
 pub use rebuild::{KeySelection, RestoreEnd, RestorePlan};
 pub use upload::{SnapshotUpload, upload_log};
 

@@ -8,7 +8,8 @@ use serde::{Deserialize, Serialize};
 use crate::encoding::{decode_object, put_value};
 use crate::{ArchiveError, ArchiveResult, Generation, ObjectStore};
 
-pub(crate) const DIRECTORY: &str = "progress";
+/// The directory that every archive has objects in.
+pub const DIRECTORY: &str = "progress";
 
 /// Statements that all writes of a partition which were acknowledged before a time have at most a version, and that a
 /// generation's log was uploaded through that version. Each server stores its own.

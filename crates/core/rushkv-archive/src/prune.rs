@@ -35,13 +35,14 @@ impl PartitionListing {
 
     /// Keeps what restores the times from `now - retention_ms` on, and everything while a restore has a pin. The listing
     /// must be that of [`Self::read_all`], and show the unbroken chain of `own_generation`, which the caller writes.
+    /// Returns whether a pin has kept objects.
     pub fn prune_objects(
         &self,
         store: &dyn ObjectStore,
         own_generation: Generation,
         now: WallTime,
         retention_ms: u64,
-    ) -> ArchiveResult<()> {
+    ) -> ArchiveResult<bool> {
         let (directory, min_time) = (self.directory, now.saturating_sub(retention_ms));
         let mut needed_versions = BTreeMap::new();
         let mut compare_with_base = |generation: Generation, version: Version| {
@@ -71,13 +72,14 @@ impl PartitionListing {
         });
         names.extend(old_exclusions.map(|exclusion| exclusion.format_name(directory)));
         // A restore lists the archive after it has created its pin, so the pins are read last.
-        if names.is_empty() && old_snapshots.is_empty() || expire_pins(store, directory.cluster, now)? {
-            return Ok(());
+        let has_old_objects = !names.is_empty() || !old_snapshots.is_empty();
+        if !has_old_objects || expire_pins(store, directory.cluster, now)? {
+            return Ok(has_old_objects);
         }
         // No listed snapshot may lack a page or its log.
         store.delete_objects(
             &old_snapshots.iter().map(|name| directory.format_snapshot(name)).collect::<Vec<_>>(),
         )?;
-        store.delete_objects(&names)
+        store.delete_objects(&names).map(|()| false)
     }
 }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use rushkv_store::{WriteApplier, find_max_key_version};
+use rushkv_store::{WriteApplier, find_max_key_version, has_selected_key};
 use rushkv_types::feed::FeedWrite;
 use rushkv_types::storage::Engine;
 use rushkv_types::{ReplicaId, Version, WallTime, compute_slot, get_hash_key};
@@ -63,8 +63,10 @@ pub struct RestoreEnd {
 /// The objects that restore one partition.
 #[derive(Clone, Debug)]
 pub struct RestorePlan {
-    /// The highest version of a key in the objects. Only [`PartitionListing::find_intact_plan`] sets it.
+    /// The highest version of a key that the objects show. Only [`PartitionListing::find_intact_plan`] sets it.
     pub max_key_version: Version,
+    /// It is false if [`PartitionListing::find_intact_plan`] has found no selected key in the objects.
+    pub has_selected_key: bool,
     directory: PartitionDirectory,
     /// Has only the log objects that may hold a write up to `time` and `max_version`.
     pub chain: Chain,
@@ -134,11 +136,7 @@ impl PartitionListing {
         loop {
             let error = match plan.verify_objects(store, selection) {
                 Err(error @ ArchiveError::Damaged(_)) => first_error.get_or_insert(error).clone(),
-                result => {
-                    return result.map(|(byte_count, max_key_version)| {
-                        (RestorePlan { max_key_version, ..plan }, byte_count)
-                    });
-                }
+                result => return result.map(|byte_count| (plan, byte_count)),
             };
             self.snapshots.retain(|name| *name != plan.chain.snapshot);
             self.incomplete_snapshots.retain(|name| *name != plan.chain.snapshot);
@@ -203,7 +201,14 @@ impl PartitionListing {
         };
         chain.logs.truncate(chain.logs.iter().position(is_last).map_or(usize::MAX, |index| index + 1));
         let max_version = max_version.min(chain.get_cursor().entry.version);
-        RestorePlan { max_key_version: Version::NONE, directory: self.directory, chain, time, max_version }
+        RestorePlan {
+            max_key_version: Version::NONE,
+            has_selected_key: true,
+            directory: self.directory,
+            chain,
+            time,
+            max_version,
+        }
     }
 }
 
@@ -237,47 +242,52 @@ impl RestorePlan {
         RestoreEnd { generation: self.chain.snapshot.generation, version: self.max_version }
     }
 
+    /// Returns the pages for `selection`, and the highest version of a key before the snapshot, if that is recorded.
     fn list_pages(
         &self,
         store: &dyn ObjectStore,
         selection: &KeySelection,
-    ) -> ArchiveResult<Vec<(String, u64)>> {
+    ) -> ArchiveResult<(Vec<(String, u64)>, Version)> {
         let (snapshot, slot) = (&self.chain.snapshot, selection.find_slot());
         let name = self.directory.format_snapshot(snapshot);
         let bytes = store.get_objects(std::slice::from_ref(&name))?.pop().flatten();
-        let manifest: Manifest = decode_object(&name, bytes.as_deref())?;
+        let (manifest, max_key_version): (Manifest, _) = decode_object(&name, bytes.as_deref())
+            .or_else(|_| decode_object(&name, bytes.as_deref()).map(|manifest| (manifest, Version::NONE)))?;
         let page_bytes = snapshot.byte_count / manifest.len().max(1) as u64;
         let pages = (0..).zip(manifest).filter(|(_, slots)| slot.is_none_or(|slot| slots.contains(&slot)));
-        Ok(pages
-            .map(|(index, _)| (self.directory.format_page(snapshot.get_page_name(index)), page_bytes))
-            .collect())
+        let pages =
+            pages.map(|(index, _)| (self.directory.format_page(snapshot.get_page_name(index)), page_bytes));
+        Ok((pages.collect(), max_key_version))
     }
 
     fn iter_logs(&self) -> impl Iterator<Item = (String, u64)> {
         self.chain.logs.iter().map(|log| (self.directory.format_log(log), log.byte_count))
     }
 
-    /// Checks that every object for `selection` is intact, and returns their size and the highest version of a key in them.
+    /// Checks that every object for `selection` is intact, records what they show, and returns their size.
     pub fn verify_objects(
-        &self,
+        &mut self,
         store: &dyn ObjectStore,
         selection: &KeySelection,
-    ) -> ArchiveResult<(usize, Version)> {
-        let (mut byte_count, mut max_key_version) = (0, Version::NONE);
-        let mut record_versions = |mutations: &[u8]| -> ArchiveResult<()> {
+    ) -> ArchiveResult<usize> {
+        let (pages, mut max_key_version) = self.list_pages(store, selection)?;
+        let (mut byte_count, mut is_selected) = (0, false);
+        let mut record_keys = |mutations: &[u8]| -> ArchiveResult<()> {
             max_key_version = max_key_version.max(find_max_key_version(mutations)?);
+            is_selected = is_selected || has_selected_key(mutations, |key| selection.contains_key(key));
             Ok(())
         };
-        visit_objects(store, self.list_pages(store, selection)?, |name, bytes| {
+        visit_objects(store, pages, |name, bytes| {
             byte_count += bytes.map_or(0, <[u8]>::len);
-            record_versions(&decode_object::<ByteBuf>(name, bytes)?)
+            record_keys(&decode_object::<ByteBuf>(name, bytes)?)
         })?;
         visit_objects(store, self.iter_logs(), |name, bytes| {
             byte_count += bytes.map_or(0, <[u8]>::len);
             let writes = decode_object::<Vec<FeedWrite>>(name, bytes)?;
-            writes.iter().try_for_each(|write| record_versions(&write.mutations))
+            writes.iter().try_for_each(|write| record_keys(&write.mutations))
         })?;
-        Ok((byte_count, max_key_version))
+        (self.max_key_version, self.has_selected_key) = (max_key_version, is_selected);
+        Ok(byte_count)
     }
 
     /// Writes the keys of `selection` to the empty `replica` of `engine`, and returns the version of their last write.
@@ -290,7 +300,7 @@ impl RestorePlan {
         let is_selected = |key: &[u8]| selection.contains_key(key);
         let mut applier =
             WriteApplier::new(engine, replica, (*selection != KeySelection::All).then_some(&is_selected));
-        visit_objects(store, self.list_pages(store, selection)?, |name, bytes| {
+        visit_objects(store, self.list_pages(store, selection)?.0, |name, bytes| {
             Ok(applier.push_write(false, &decode_object::<ByteBuf>(name, bytes)?)?)
         })?;
         let (mut version, mut is_included) = (self.chain.snapshot.cursor.entry.version, true);

@@ -15,7 +15,8 @@ use crate::{
     PartitionDirectory, SnapshotName,
 };
 
-/// The value of a snapshot's object: the slots of the keys in each page.
+/// The value of a snapshot's object: the slots of the keys in each page. From release 0.5.0 on, the highest version that a key
+/// can have had follows it, which release 0.4.0 ignores.
 pub(crate) type Manifest = Vec<RangeInclusive<Slot>>;
 
 /// Uploads about `max_bytes` from the start of `log` as one object. `get_max_time` returns a time that no clock had
@@ -85,6 +86,7 @@ pub struct SnapshotUpload {
     name: SnapshotName,
     pages: PageCursor,
     manifest: Manifest,
+    max_key_version: Version,
     /// Is written before the first page.
     exclusion: Option<Exclusion>,
     /// The snapshot, which the caller closes.
@@ -113,6 +115,7 @@ impl SnapshotUpload {
             name,
             pages: PageCursor::new(replica, snapshot),
             manifest: Manifest::new(),
+            max_key_version: cursor.entry.version + progress.version_offset,
             exclusion,
             snapshot,
         }
@@ -163,7 +166,11 @@ impl SnapshotUpload {
         if !self.pages.is_finished() {
             return Ok((page_bytes, None));
         }
-        put_value(store, &self.directory.format_snapshot(&self.name), &self.manifest)?;
+        put_value(
+            store,
+            &self.directory.format_snapshot(&self.name),
+            (&self.manifest, self.max_key_version),
+        )?;
         Ok((page_bytes, Some(self.name)))
     }
 }

@@ -28,7 +28,7 @@ use crate::error::{CORRUPT_DATA, NOT_AN_INTEGER, Result, SYNTAX_ERROR, fail_with
 use crate::execute::RequestOptions;
 use crate::item_return::{ItemReturn, Pop};
 use crate::mutation::{Change, read_bytes, write_bytes};
-use crate::pop_records::{RETENTION_MS, ReturnArguments, ReturnVerdict};
+use crate::pop_records::{RETENTION_MS, ReturnArguments, ReturnVerdict, is_pop_deleted};
 use crate::view::{ElementScan, Header, Key, Keyspace, Miss, ObjectType, View};
 
 /// The key of the index of open receipts.
@@ -63,6 +63,31 @@ impl ReceiptId {
         let mut command = Vec::new();
         encode_request(&mut command, &[name, &self.key, self.version.to_string().as_bytes()]);
         command
+    }
+
+    /// Returns the `HSET` that stores the items of this open receipt as a dead letter in a key that is absent, unless they have been
+    /// deleted. `read_value` returns the value of a key's header.
+    pub fn export_dead_letter<E>(
+        &self,
+        read_value: impl Fn(Key<'_>) -> std::result::Result<Option<Vec<u8>>, E>,
+    ) -> std::result::Result<Option<Vec<u8>>, E> {
+        let value = read_value(Key::from_hidden(&build_receipt_name(self.version)))?.unwrap_or_default();
+        let Some(receipt) = Receipt::decode_value(self.version, &value, None) else { return Ok(None) };
+        let release = ItemReturn { slot: compute_slot(receipt.key), command: receipt.command.to_vec() };
+        // After a salvage, the index can list an abandoned receipt.
+        if release.get_receipt_id().is_none() || is_pop_deleted((receipt.key, self.version), &read_value)? {
+            return Ok(None);
+        }
+        let (mut name, mut name_index) = (release.build_dead_letter_key(), 0);
+        while read_value(Key::from_user(&name))?.is_some() {
+            name_index += 1;
+            name = release.build_numbered_dead_letter_key(name_index);
+        }
+        let (dead_letter, mut command) = (release.encode_dead_letter(receipt.epoch), Vec::new());
+        let mut arguments = split_arguments(&dead_letter);
+        arguments[1] = &name;
+        encode_request(&mut command, &arguments);
+        Ok(Some(command))
     }
 
     /// Returns the id that an `element` of [`RECEIPT_INDEX_KEY`] with `value` stands for.
@@ -131,6 +156,15 @@ struct Receipt<'a> {
     expires_at: Option<WallTime>,
 }
 
+impl<'a> Receipt<'a> {
+    fn decode_value(version: Version, value: &'a [u8], expires_at: Option<WallTime>) -> Option<Self> {
+        let (&epoch, mut command) = value.split_first_chunk()?;
+        let key = read_bytes(&mut command)?;
+        let epoch = Some(Epoch(u64::from_le_bytes(epoch))).filter(|&epoch| epoch != Epoch::NONE);
+        Some(Self { version, epoch, key, command, expires_at })
+    }
+}
+
 impl<'a> Context<'a> {
     /// Runs the blocking pop `command`, and writes the receipt of any items that it takes.
     pub(crate) fn run_pop_with_receipt(&mut self, command: Command<'_>) -> Result {
@@ -197,10 +231,7 @@ impl<'a> Context<'a> {
         let Some(header) = self.view.get_header(Key::from_hidden(&build_receipt_name(version)))? else {
             return Ok(None);
         };
-        let (&epoch, mut command) = header.value.split_first_chunk().ok_or(CORRUPT_DATA)?;
-        let key = read_bytes(&mut command).ok_or(CORRUPT_DATA)?;
-        let epoch = Some(Epoch(u64::from_le_bytes(epoch))).filter(|&epoch| epoch != Epoch::NONE);
-        Ok(Some(Receipt { version, epoch, key, command, expires_at: header.expires_at }))
+        Ok(Some(Receipt::decode_value(version, header.value, header.expires_at).ok_or(CORRUPT_DATA)?))
     }
 
     fn delete_receipt(&mut self, receipt: &Receipt<'_>) -> Result {

@@ -108,6 +108,17 @@ impl PopRecord {
     }
 }
 
+/// Returns whether a deletion of `key` or a flush has followed its pop at `pop_version`. `read_value` returns the value of a header.
+pub(crate) fn is_pop_deleted<E>(
+    (key, pop_version): (&[u8], Version),
+    read_value: impl Fn(Key<'_>) -> std::result::Result<Option<Vec<u8>>, E>,
+) -> std::result::Result<bool, E> {
+    let values = [read_value(PARTITION_RECORD_KEY)?, read_value(Key::from_hidden(&build_record_name(key)))?];
+    Ok(values.iter().flatten().any(|value| {
+        matches!(value.as_chunks().0, &[_, min_pop_version, ..] if pop_version.0 < u64::from_le_bytes(min_pop_version))
+    }))
+}
+
 /// Cancels the returns of all earlier pops of the partition.
 pub(crate) fn cancel_partition_returns(
     view: &dyn View,

@@ -1,10 +1,14 @@
 //! Reads the user keys of a replica from an engine snapshot as commands, for backups. It runs in jobs.
+//!
+//! The items of open receipts follow as dead letters, because no deliverer can return them to a restored cluster.
 
 use rushkv_commands::{
-    Keyspace, MEMBER_ELEMENTS, ObjectType, export_header, export_members, get_exported_elements,
+    Key, Keyspace, MEMBER_ELEMENTS, ObjectType, RECEIPT_INDEX_KEY, ReceiptId, export_header, export_members,
+    get_exported_elements,
 };
-use rushkv_types::ReplicaId;
+use rushkv_resp::split_arguments;
 use rushkv_types::storage::{Engine, Scan, SnapshotId, StorageError, StorageResult};
+use rushkv_types::{ReplicaId, compute_slot};
 
 use crate::layout;
 use crate::object::OwnedHeader;
@@ -37,6 +41,10 @@ pub struct ExportCursor {
     /// The engine key at which the next scan starts, or `None` after the last one.
     next_key: Option<Vec<u8>>,
     collection: Option<Box<OpenCollection>>,
+    /// The open receipts that have not been exported. They are listed after the last key.
+    receipts: Option<Vec<ReceiptId>>,
+    /// The key of the last exported dead letter.
+    dead_letter_key: Vec<u8>,
     key_count: u64,
     /// Exports the valid members of an inconsistent collection, instead of failing.
     pub tolerates_damage: bool,
@@ -65,12 +73,21 @@ impl ExportCursor {
     /// Returns a cursor at the first key of `replica`. The caller keeps `snapshot` open, and closes it.
     pub fn new(replica: ReplicaId, snapshot: SnapshotId) -> Self {
         let next_key = Some(layout::build_keyspace_range(replica, Keyspace::User, 0).start);
-        Self { replica, snapshot, next_key, collection: None, key_count: 0, tolerates_damage: false }
+        Self {
+            replica,
+            snapshot,
+            next_key,
+            collection: None,
+            receipts: None,
+            dead_letter_key: Vec::new(),
+            key_count: 0,
+            tolerates_damage: false,
+        }
     }
 
     /// Returns whether every key has been exported.
     pub fn is_finished(&self) -> bool {
-        self.next_key.is_none()
+        self.receipts.as_ref().is_some_and(Vec::is_empty)
     }
 
     /// Returns the number of keys that have been exported completely.
@@ -94,7 +111,64 @@ impl ExportCursor {
             }
             self.next_key = next_key?;
         }
+        if self.next_key.is_none() {
+            self.export_receipts(engine, &mut output, chunk_bytes)?;
+        }
         Ok(output)
+    }
+
+    /// Calls `visit` with the element, if it is one, and the value of each engine entry of `key`, until it returns false.
+    fn scan_key(
+        &self,
+        engine: &dyn Engine,
+        key: Key<'_>,
+        mut visit: impl FnMut(Option<&[u8]>, &[u8]) -> bool,
+    ) -> StorageResult<()> {
+        let mut start = Vec::new();
+        layout::write_header_key(&mut start, self.replica, key, layout::compute_position(key.name));
+        let end = layout::build_prefix_end(&start);
+        let scan = Scan { start: &start, end: &end, is_reverse: false, snapshot: Some(self.snapshot) };
+        engine.scan_range(scan, &mut |engine_key, value| visit(engine_key.get(start.len() + 1..), value))
+    }
+
+    fn read_header_value(&self, engine: &dyn Engine, key: Key<'_>) -> StorageResult<Option<Vec<u8>>> {
+        let mut header_value = None;
+        self.scan_key(engine, key, |element, value| {
+            header_value =
+                element.is_none().then(|| layout::decode_header(value).map(|header| header.value.to_vec()));
+            false
+        })?;
+        header_value.transpose()
+    }
+
+    fn export_receipts(
+        &mut self,
+        engine: &dyn Engine,
+        output: &mut Vec<u8>,
+        chunk_bytes: usize,
+    ) -> StorageResult<()> {
+        if self.receipts.is_none() {
+            let mut ids = Vec::new();
+            self.scan_key(engine, RECEIPT_INDEX_KEY, |element, value| {
+                ids.extend(element.and_then(|element| ReceiptId::decode_element(element, value)));
+                true
+            })?;
+            // The commands of one key must be consecutive.
+            ids.sort_by_cached_key(|id| (compute_slot(&id.key), id.key.clone()));
+            self.receipts = Some(ids);
+        }
+        while output.len() < chunk_bytes
+            && let Some(id) = self.receipts.as_mut().and_then(Vec::pop)
+        {
+            let Some(command) = id.export_dead_letter(|key| self.read_header_value(engine, key))? else {
+                continue;
+            };
+            let key = split_arguments(&command)[1];
+            self.key_count += u64::from(key != self.dead_letter_key);
+            key.clone_into(&mut self.dead_letter_key);
+            output.extend_from_slice(&command);
+        }
+        Ok(())
     }
 
     /// Returns the key at which a new scan must start, if the current one ends here.

@@ -67,7 +67,10 @@ pub use fragments::FragmentJoiner;
 pub use job_memory::{JobMemory, Reservation};
 pub use log_export::export_log;
 pub use memory_engine::MemoryEngine;
-pub use pages::{Page, PageCursor, StoredProgress, WriteApplier, find_max_key_version, read_stored_progress};
+pub use pages::{
+    Page, PageCursor, StoredProgress, WriteApplier, find_max_key_version, has_selected_key,
+    read_stored_progress,
+};
 pub use payload::{Mode, iter_entry_mutations};
 pub use salvage::{decode_version, remove_damaged_slots};
 pub use store::{

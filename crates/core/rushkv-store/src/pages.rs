@@ -86,6 +86,8 @@ pub struct StoredProgress {
     pub time: WallTime,
     /// It is an incomplete copy of another cluster's partition.
     pub is_seeding: bool,
+    /// See [`rushkv_commands::Environment::version_offset`].
+    pub version_offset: u64,
 }
 
 /// Returns the progress of `replica` in `engine`.
@@ -96,7 +98,8 @@ pub fn read_stored_progress(engine: &dyn Engine, replica: ReplicaId) -> StorageR
     let header = value.as_deref().map(layout::decode_header).transpose()?;
     let record = header.and_then(|header| decode_message::<ControlRecord>(header.value));
     let is_seeding = record.is_some_and(|record| record.role.is_seeding());
-    Ok(StoredProgress { time: read_stored_state(engine, replica)?.time, is_seeding })
+    let PartitionState { time, version_offset, .. } = read_stored_state(engine, replica)?;
+    Ok(StoredProgress { time, is_seeding, version_offset })
 }
 
 /// Returns the highest version of a key in the `mutations` of a page or a write.
@@ -107,6 +110,12 @@ pub fn find_max_key_version(mutations: &[u8]) -> StorageResult<Version> {
             _ => max_version,
         })
     })
+}
+
+/// Returns whether the `mutations` of a page or a write may change a key that `is_selected` accepts.
+pub fn has_selected_key(mutations: &[u8], is_selected: impl Fn(&[u8]) -> bool) -> bool {
+    decode_mutations(mutations)
+        .any(|mutation| mutation.ok().is_none_or(|mutation| is_selected(mutation.key.name)))
 }
 
 type KeyFilter<'a> = &'a dyn Fn(&[u8]) -> bool;

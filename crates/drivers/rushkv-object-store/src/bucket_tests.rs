@@ -14,20 +14,22 @@ use crate::transport::PROGRESS_TIMEOUT;
 /// The size of an object that takes longer than [`PROGRESS_TIMEOUT`] at one byte per second.
 const SLOW_OBJECT_BYTES: usize = PROGRESS_TIMEOUT.as_secs() as usize + 2;
 
-/// Opens `location`. `answer_request` gets the connection of the first request after its header, and its first line.
+/// Opens `location`. `answer_request` gets the connection of each request after its header, and its first line.
 fn open_mock_bucket(
     location: &str,
-    answer_request: impl FnOnce(BufReader<TcpStream>, String) -> io::Result<()> + Send + 'static,
+    answer_request: impl Fn(BufReader<TcpStream>, String) -> io::Result<()> + Send + 'static,
 ) -> ArchiveStore {
     let (listener, directory) = (TcpListener::bind("127.0.0.1:0").unwrap(), tempfile::tempdir().unwrap());
     let (path, address) = (directory.path().join("credentials"), listener.local_addr().unwrap());
     let keys = "access-key-id = 'id'\nsecret-access-key = 'secret'";
     fs::write(&path, format!("region = 'local'\nendpoint = 'http://{address}'\n{keys}")).unwrap();
     thread::spawn(move || {
-        let mut connection = BufReader::new(listener.accept()?.0);
-        let lines = connection.by_ref().lines().map_while(Result::ok).take_while(|line| !line.is_empty());
-        let first_line = lines.reduce(|first_line, _| first_line).unwrap_or_default();
-        answer_request(connection, first_line)
+        listener.incoming().try_for_each(|stream| {
+            let mut connection = BufReader::new(stream?);
+            let lines = connection.by_ref().lines().map_while(Result::ok).take_while(|line| !line.is_empty());
+            let first_line = lines.reduce(|first_line, _| first_line).unwrap_or_default();
+            answer_request(connection, first_line)
+        })
     });
     ArchiveStore::open(location, Some(&path), false).unwrap()
 }
@@ -78,14 +80,39 @@ fn upload_without_progress_times_out() {
     drop(receiver);
 }
 
-#[test]
-#[should_panic(expected = "prod%257Eeu")]
-fn known_issue_prefix_is_stored_percent_encoded() {
+/// Returns the first line of an upload to `prod~eu`. The listings of that prefix and of its encoded form have the `listings`, which
+/// are the number of objects, or `None` for a refusal.
+fn upload_with_listings(listings: [Option<usize>; 2]) -> Option<String> {
+    const OBJECT: &str = "<Contents><Key>object</Key><Size>1</Size><LastModified>2027-01-01T00:00:00Z</LastModified></Contents>";
     let (sender, receiver) = mpsc::channel();
     let store = open_mock_bucket("s3://bucket/prod~eu", move |mut connection, first_line| {
-        sender.send(first_line).unwrap();
-        write_header(&mut connection, 0)
+        let (status, body) = match listings[usize::from(first_line.contains("%257E"))] {
+            _ if first_line.starts_with("PUT") => {
+                sender.send(first_line).unwrap();
+                ("200 OK", String::new())
+            }
+            Some(count) => {
+                ("200 OK", format!("<ListBucketResult>{}</ListBucketResult>", OBJECT.repeat(count)))
+            }
+            None => ("403 Forbidden", String::new()),
+        };
+        let fields = format!("ETag: \"1\"\r\nConnection: close\r\nContent-Length: {}", body.len());
+        write!(connection.get_mut(), "HTTP/1.1 {status}\r\n{fields}\r\n\r\n{body}")
     });
-    store.put_object("object", Vec::new()).unwrap();
-    assert_eq!(receiver.recv().unwrap(), "PUT /bucket/prod~eu/object HTTP/1.1");
+    store.put_object("object", Vec::new()).ok().map(|()| receiver.recv().unwrap())
+}
+
+#[test]
+fn prefix_is_stored_as_written_unless_only_its_encoded_form_has_an_archive() {
+    for (listings, prefix) in [
+        ([Some(0), Some(0)], Some("prod~eu")),
+        ([Some(0), None], Some("prod~eu")),
+        ([Some(1), Some(1)], Some("prod~eu")),
+        ([Some(0), Some(1)], Some("prod%257Eeu")),
+        ([None, Some(1)], Some("prod%257Eeu")),
+        ([None, None], None),
+    ] {
+        let expected = prefix.map(|prefix| format!("PUT /bucket/{prefix}/object HTTP/1.1"));
+        assert_eq!(upload_with_listings(listings), expected, "{listings:?}");
+    }
 }

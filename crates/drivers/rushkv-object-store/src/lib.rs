@@ -5,7 +5,7 @@ mod transport;
 
 use std::fs;
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, mpsc};
+use std::sync::{Arc, OnceLock, mpsc};
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
@@ -13,7 +13,7 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use object_store::aws::AmazonS3Builder;
 use object_store::path::Path as ObjectPath;
 use object_store::{ObjectStoreExt, RetryConfig};
-use rushkv_archive::{ArchiveError, ArchiveResult, ObjectStore};
+use rushkv_archive::{ArchiveError, ArchiveResult, ObjectStore, PROGRESS_DIRECTORY};
 use rushkv_types::WallTime;
 use tokio::runtime::{Builder, Runtime};
 
@@ -47,6 +47,8 @@ pub struct ArchiveStore {
     location: String,
     backend: Backend,
     prefix: String,
+    /// The form of `prefix` under which the objects are, once that is known.
+    root: OnceLock<ObjectPath>,
     /// It is absent only during the drop.
     runtime: Option<Runtime>,
 }
@@ -126,7 +128,13 @@ impl ArchiveStore {
         };
         let runtime =
             Builder::new_multi_thread().worker_threads(2).thread_name("object-store").enable_all().build()?;
-        Ok(Self { location: location.to_owned(), backend, prefix: prefix.to_owned(), runtime: Some(runtime) })
+        Ok(Self {
+            location: location.to_owned(),
+            backend,
+            prefix: prefix.to_owned(),
+            root: OnceLock::new(),
+            runtime: Some(runtime),
+        })
     }
 
     fn get_store(&self) -> ArchiveResult<Arc<dyn object_store::ObjectStore>> {
@@ -142,8 +150,41 @@ impl ArchiveStore {
         ArchiveError::Store(format!("{}: {error}", self.location))
     }
 
-    fn build_path(&self, name: &str) -> ObjectPath {
-        ObjectPath::from(format!("{}/{name}", self.prefix))
+    /// Returns the prefix as it is written, unless only its percent-encoded form has an archive. Release 0.4.0 wrote that one.
+    fn find_root(&self) -> ArchiveResult<ObjectPath> {
+        let encoded = ObjectPath::from(self.prefix.as_str());
+        let segments: Vec<_> = self.prefix.split('/').filter(|segment| !segment.is_empty()).collect();
+        let Some(literal) = ObjectPath::parse(segments.join("/")).ok().filter(|literal| *literal != encoded)
+        else {
+            return Ok(encoded);
+        };
+        // The policy of the bucket may permit only one of them.
+        let find_archive = |root: &ObjectPath| {
+            let mut objects = self.get_store()?.list(Some(&root.clone().join(PROGRESS_DIRECTORY)));
+            self.run_request(async move {
+                match objects.try_next().await {
+                    Err(error @ object_store::Error::PermissionDenied { .. }) => Ok(Err(error)),
+                    result => result.map(|object| Ok(object.is_some())),
+                }
+            })
+        };
+        let has_literal_archive = find_archive(&literal)?;
+        if matches!(has_literal_archive, Ok(true)) {
+            return Ok(literal);
+        }
+        match (has_literal_archive, find_archive(&encoded)?) {
+            (_, Ok(true)) => Ok(encoded),
+            (Ok(_), _) => Ok(literal),
+            (Err(error), _) => Err(self.convert_error(&error)),
+        }
+    }
+
+    fn build_path(&self, name: &str) -> ArchiveResult<ObjectPath> {
+        let root = match self.root.get() {
+            Some(root) => root,
+            None => self.find_root().map(|root| self.root.get_or_init(|| root))?,
+        };
+        Ok(root.parts().chain(ObjectPath::from(name).parts()).collect())
     }
 
     /// Waits for `request` on another thread, because the caller's may be within a runtime.
@@ -170,17 +211,18 @@ fn ignore_absence<T>(result: object_store::Result<T>) -> object_store::Result<Op
 
 impl ObjectStore for ArchiveStore {
     fn put_object(&self, name: &str, bytes: Vec<u8>) -> ArchiveResult<()> {
-        let (store, path) = (self.get_store()?, self.build_path(name));
+        let (store, path) = (self.get_store()?, self.build_path(name)?);
         self.run_request(async move { store.put(&path, bytes.into()).await.map(drop) })
     }
 
     fn get_objects(&self, names: &[String]) -> ArchiveResult<Vec<Option<Vec<u8>>>> {
         let store = self.get_store()?;
         let read_object = |name: &String| {
-            let (store, path) = (store.clone(), self.build_path(name));
-            async move { ignore_absence(async { Ok(Vec::from(store.get(&path).await?.bytes().await?)) }.await) }
+            let (store, path) = (store.clone(), self.build_path(name)?);
+            let read = async move { Ok(Vec::from(store.get(&path).await?.bytes().await?)) };
+            Ok(async { ignore_absence(read.await) })
         };
-        let reads: Vec<_> = names.iter().map(read_object).collect();
+        let reads = names.iter().map(read_object).collect::<ArchiveResult<Vec<_>>>()?;
         self.run_request(stream::iter(reads).buffered(MAX_CONCURRENT_READS).try_collect())
     }
 
@@ -191,7 +233,7 @@ impl ObjectStore for ArchiveStore {
                 .map_err(|error| self.convert_error(&format!("{directory}: {error}")));
         }
         let (directory, offset) =
-            (self.build_path(directory), self.build_path(&format!("{directory}/{offset}")));
+            (self.build_path(directory)?, self.build_path(&format!("{directory}/{offset}"))?);
         let objects = self.get_store()?.list_with_offset(Some(&directory), &offset);
         let objects =
             objects.map_ok(|object| (object.location.filename().unwrap_or_default().to_owned(), object.size));
@@ -199,7 +241,7 @@ impl ObjectStore for ArchiveStore {
     }
 
     fn read_modification_time(&self, name: &str) -> ArchiveResult<Option<WallTime>> {
-        let (store, path) = (self.get_store()?, self.build_path(name));
+        let (store, path) = (self.get_store()?, self.build_path(name)?);
         let object = self.run_request(async move { ignore_absence(store.head(&path).await) })?;
         Ok(object.and_then(|object| object.last_modified.timestamp_millis().try_into().ok()))
     }
@@ -208,7 +250,8 @@ impl ObjectStore for ArchiveStore {
         if names.is_empty() {
             return Ok(());
         }
-        let paths: Vec<_> = names.iter().map(|name| Ok(self.build_path(name))).collect();
+        let paths =
+            names.iter().map(|name| self.build_path(name).map(Ok)).collect::<ArchiveResult<Vec<_>>>()?;
         let results = self.get_store()?.delete_stream(stream::iter(paths).boxed()).map(ignore_absence);
         self.run_request(results.try_for_each(async |_| Ok(())))
     }

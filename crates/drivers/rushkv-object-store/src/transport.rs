@@ -36,7 +36,8 @@ impl Transport {
 /// Returns an error whose kind makes `object_store` repeat an idempotent request.
 fn convert_error(error: reqwest::Error) -> HttpError {
     let kind = if error.is_connect() { HttpErrorKind::Connect } else { HttpErrorKind::Request };
-    HttpError::new(kind, error.without_url())
+    // Only its sources name the cause, such as an untrusted certificate.
+    HttpError::new_boxed(kind, format!("{:#}", anyhow::Error::from(error.without_url())).into())
 }
 
 fn create_timeout_error() -> HttpError {

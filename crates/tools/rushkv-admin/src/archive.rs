@@ -11,8 +11,8 @@ use rushkv_cli_support::duration::{format_duration_ms, parse_duration_ms};
 use rushkv_cli_support::output::write_output;
 use rushkv_cli_support::size::format_bytes;
 use rushkv_manager::admin::{AdminRequest, ClusterStatus};
-use rushkv_types::WallTime;
 use rushkv_types::retention::ArchivePolicy;
+use rushkv_types::{FeatureVersion, WallTime};
 use tokio::task::JoinSet;
 
 use crate::latency::period::{format_time, parse_time, read_wall_clock};
@@ -65,7 +65,16 @@ pub async fn run_archive(
             let client = connect()?;
             let status = client.fetch_status().await?;
             check_server_options(&client, &status).await?;
-            let current = status.retention.archive.or(status.disabled_archive).unwrap_or(DEFAULT_POLICY);
+            let current = status.retention.archive.or(status.disabled_archive);
+            // A disabled archive leaves the retained log on, and the managers record its policy only from feature version 2 on.
+            let may_have_lost_policy =
+                status.feature_version < FeatureVersion::V2 && status.retention.log.is_some();
+            ensure!(
+                current.is_some() || retention.is_some() || !may_have_lost_policy,
+                "pass --retention: until the upgrade is finalized, the cluster does not record that of a disabled archive, and the \
+                 default would delete what is older than 7 days; nothing was changed"
+            );
+            let current = current.unwrap_or(DEFAULT_POLICY);
             let policy = ArchivePolicy {
                 retention_ms: retention.unwrap_or(current.retention_ms),
                 interval_ms: interval.unwrap_or(current.interval_ms),

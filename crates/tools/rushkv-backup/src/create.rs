@@ -11,6 +11,7 @@ use ring::digest;
 use rushkv_cli_support::admin_client::AdminClient;
 use rushkv_client::{ClientConfig, parse_moved_error};
 use rushkv_resp::Reply;
+use rushkv_types::standby::Referral;
 use rushkv_types::{PartitionId, Version};
 
 use super::format::{FORMAT_VERSION, Manifest, PartitionRecord, build_partition_path};
@@ -143,7 +144,8 @@ impl Source {
                 Ok(Reply::Error(message)) => {
                     let error = anyhow!(String::from_utf8_lossy(&message).into_owned());
                     self.address = parse_moved_error(&message).map(|(_, address)| address.to_owned());
-                    ensure!(is_retryable_message(&message), error);
+                    let is_inactive = Referral::parse_error(&error.to_string()).is_some();
+                    ensure!(is_retryable_message(&message) && !is_inactive, error);
                     error
                 }
                 Ok(reply) => return Ok(reply),

@@ -3,6 +3,7 @@
 use std::fs::File;
 use std::io::{Read, Write};
 use std::path::{Path, PathBuf};
+use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, bail, ensure};
 use ring::digest;
@@ -60,6 +61,22 @@ impl Manifest {
             File::open(ancestor)?.sync_all()?;
         }
         Ok(())
+    }
+
+    /// Returns a time after which the backup in `directory` holds no write.
+    pub fn find_end_time(&self, directory: &Path) -> anyhow::Result<WallTime> {
+        if let Some(time) = self.ended_at_ms {
+            return Ok(time);
+        }
+        // The manifest is written last. A copy keeps its time, has a later one, or has lost it.
+        let convert_time = |time: Duration| time.as_millis() as WallTime;
+        let modified_at = directory.join(MANIFEST_FILE).metadata()?.modified()?.duration_since(UNIX_EPOCH);
+        let (modified_at, now) = (modified_at.map_or(0, convert_time), convert_time(UNIX_EPOCH.elapsed()?));
+        Ok(if (self.started_at_ms..now).contains(&modified_at) {
+            modified_at
+        } else {
+            now.max(self.started_at_ms)
+        })
     }
 
     /// Reads the manifest, and checks that it lists every partition.

@@ -8,6 +8,7 @@ extern crate rushkv_cli_support;
 
 mod archive;
 mod create;
+mod fingerprint;
 mod format;
 mod lease;
 mod point_in_time;

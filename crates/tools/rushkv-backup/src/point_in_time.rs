@@ -2,7 +2,7 @@
 //!
 //! The cluster receives ordinary commands, so it may have other partitions, and keeps serving all other keys.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::path::PathBuf;
 use std::time::{Duration, Instant, UNIX_EPOCH};
@@ -24,10 +24,11 @@ use serde::Serialize;
 use super::TransferLimits;
 use super::archive::{Archive, ArchiveOptions};
 use super::create::RETRY_TIMEOUT;
+use super::fingerprint::Fingerprint;
 use super::format::{create_parser, find_key, parse_command};
 use super::lease::{Expiry, Lease};
-use super::rebuilder::{History, OpenEngine, Rebuilder};
-use super::restore::{Batch, Records, SourceHistory, advance_versions};
+use super::rebuilder::{History, OpenEngine, Rebuilder, RebuiltKeys};
+use super::restore::{Batch, FOREIGN_WRITE_ERROR, Records, SourceHistory, advance_versions, split_slots};
 use super::restore_runs::{FixedResult, PROGRESS_KEY, RUNS_KEY, Run, fetch_run_ids, is_reserved_key};
 use super::target_checks::{check_partitions, fetch_cluster_time};
 use super::workers::Workers;
@@ -40,6 +41,8 @@ const UPLOAD_TIMEOUT: Duration = Duration::from_secs(10);
 const MIN_UNPINNED_DURATION_MS: u64 = 3_600_000;
 const MAX_CLOCK_SKEW_MS: u64 = 100;
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
+const OUTDATED_ARCHIVE_ERROR: &str = "the archive does not receive this cluster's writes, so its end may have a part of an earlier \
+    restore; pass a --time from `rushkv admin archive status`";
 
 /// The options of `admin archive restore`, except for its time.
 #[derive(clap::Args)]
@@ -119,6 +122,8 @@ struct Restore<'a> {
 struct Work {
     partitions: Vec<PartitionId>,
     plans: Vec<RestorePlan>,
+    /// Those that an interrupted run has completed, and that nobody has changed since.
+    finished: BTreeMap<PartitionId, Fingerprint>,
     result: FixedResult,
     is_resumed: bool,
 }
@@ -129,6 +134,8 @@ struct KeyTotals {
     replaced_count: u64,
     restored_count: u64,
     first_names: BTreeSet<Vec<u8>>,
+    /// It is absent if one transaction has replaced all selected keys, so that any other write precedes or follows the restore.
+    fingerprint: Option<Fingerprint>,
 }
 
 impl KeyTotals {
@@ -324,6 +331,7 @@ impl Restore<'_> {
         };
         // After a failure, the lease stays until it expires, because writes may be in flight.
         let totals = self.restore_partitions(&work, Some((run, &lease)));
+        let totals = totals.and_then(|totals| self.verify_result(&work, &totals).map(|()| totals));
         let totals = totals.context("the restore is incomplete; repeat the command to continue")?;
         let describe_error = || format!("all keys were restored, but {RUNS_KEY} remains; repeat the command");
         let has_all_keys = self.source.selection == KeySelection::All;
@@ -333,6 +341,35 @@ impl Restore<'_> {
         }
         run.finish(&lease, has_all_keys, delete_pin).await.with_context(describe_error)?;
         Ok((work, totals))
+    }
+
+    /// Fails unless all selected keys are as the restore has written them.
+    fn verify_result(&self, work: &Work, totals: &[KeyTotals]) -> anyhow::Result<()> {
+        let written = work.partitions.iter().zip(totals);
+        let written =
+            written.filter_map(|(partition, totals)| Some((partition, totals.fingerprint.as_ref()?)));
+        match self.list_changed_partitions(&written.chain(&work.finished).collect())?.first() {
+            Some(partition) => bail!("partition {partition}: {FOREIGN_WRITE_ERROR}"),
+            None => Ok(()),
+        }
+    }
+
+    /// Returns the partitions whose selected keys differ from their `fingerprints`.
+    fn list_changed_partitions(
+        &self,
+        fingerprints: &BTreeMap<&PartitionId, &Fingerprint>,
+    ) -> anyhow::Result<Vec<PartitionId>> {
+        let partitions = fingerprints.keys().map(|&&partition| partition).collect();
+        let results = Workers::for_partitions("verifying", partitions, &self.options.limits).map_partitions(
+            || Client::new(self.client.get_config().clone()),
+            async |client, partition| {
+                let (fingerprint, slots) = (fingerprints[&partition], self.get_slots(partition));
+                let is_match =
+                    fingerprint.matches_cluster(client, slots, |key| self.is_selected(key)).await?;
+                Ok((!is_match).then_some(partition))
+            },
+        )?;
+        Ok(results.into_iter().flatten().collect())
     }
 
     /// Excludes other restores and the pruning, checks the objects, and fixes the result.
@@ -358,7 +395,7 @@ impl Restore<'_> {
             ensure!(remaining_ms >= MIN_UNPINNED_DURATION_MS, message);
             eprintln!("warning: {message}");
         }
-        // An archive lacks the version offset, so the time stands for the keys that were deleted before its snapshot.
+        // A snapshot of release 0.4.0 lacks the version offset, so the time stands for the keys that were deleted before it.
         let time = work.result.time_ms;
         let key_versions = work.plans.iter().map(|plan| plan.max_key_version);
         let version = Some(key_versions.fold(Version(time.saturating_mul(1000)), Version::max));
@@ -386,9 +423,13 @@ impl Restore<'_> {
         } else {
             archive.progress.clone()
         };
-        let finished = if fixed.is_some() { run.fetch_finished_partitions().await? } else { BTreeSet::new() };
+        let mut finished =
+            if fixed.is_some() { run.fetch_finished_partitions().await? } else { BTreeMap::new() };
+        for partition in self.list_changed_partitions(&finished.iter().collect())? {
+            finished.remove(&partition);
+        }
         let partitions: Vec<_> =
-            self.partitions.iter().copied().filter(|each| !finished.contains(each)).collect();
+            self.partitions.iter().copied().filter(|each| !finished.contains_key(each)).collect();
         let workers =
             Workers::for_partitions("checking", partitions.clone(), &self.options.limits).remove_rate_limit();
         let plan_partition = async |(): &mut (), partition| {
@@ -403,7 +444,7 @@ impl Restore<'_> {
             time_ms: time.or(plans.iter().map(|plan| plan.chain.end_time).min()).unwrap_or_default(),
             ends: plans.iter().map(RestorePlan::get_end).collect(),
         });
-        Ok(Work { partitions, plans, result, is_resumed: fixed.is_some() })
+        Ok(Work { partitions, plans, finished, result, is_resumed: fixed.is_some() })
     }
 
     /// Returns the progress once the end of the target's own archive has no part of an earlier restore. A preview does not wait.
@@ -418,7 +459,10 @@ impl Restore<'_> {
             "the end of the archive may have the deletions of an interrupted restore, whose record is gone; pass --time"
         );
         let Archive { store, cluster, progress } = &self.source.archive;
-        let Some(policy) = self.policy.filter(|_| self.options.apply) else { return Ok(progress.clone()) };
+        let policy = self.policy.context(OUTDATED_ARCHIVE_ERROR)?;
+        if !self.options.apply {
+            return Ok(progress.clone());
+        }
         let (min_time, started_at) =
             (fetch_cluster_time(&self.client).await? + MAX_CLOCK_SKEW_MS, Instant::now());
         eprintln!("waiting until the archive has the latest writes");
@@ -431,10 +475,7 @@ impl Restore<'_> {
             }
             tokio::time::sleep(POLL_INTERVAL).await;
         }
-        bail!(
-            "the archive does not receive this cluster's writes, so its end may have a part of an earlier restore; pass a --time \
-             from `rushkv admin archive status`"
-        )
+        bail!(OUTDATED_ARCHIVE_ERROR)
     }
 
     /// Replaces the keys, or only counts them without a `claim`.
@@ -454,8 +495,10 @@ impl Restore<'_> {
                 let Some((run, lease)) = claim else { return totals.await };
                 let writes = async {
                     let totals = totals.await?;
-                    if self.source.selection.find_slot().is_none() {
-                        run.record_progress(client, partition).await?;
+                    if self.source.selection.find_slot().is_none()
+                        && let Some(fingerprint) = &totals.fingerprint
+                    {
+                        run.record_progress(client, partition, fingerprint).await?;
                     }
                     Ok(totals)
                 };
@@ -471,13 +514,12 @@ impl Restore<'_> {
         partition: PartitionId,
         plan: &RestorePlan,
     ) -> anyhow::Result<KeyTotals> {
-        let (mut keys, slots) = (self.source.rebuild_keys(plan)?, self.get_slots(partition));
-        let is_atomic = self.source.selection.find_slot().is_some();
+        let mut keys = plan.has_selected_key.then(|| self.source.rebuild_keys(plan)).transpose()?;
+        let (slots, is_atomic) = (self.get_slots(partition), self.source.selection.find_slot().is_some());
         let (mut batch, mut totals) = (Batch::new(is_atomic), KeyTotals::default());
-        let deleted_keys =
-            self.delete_keys(client, workers, slots.clone(), (&mut batch, &mut totals)).await?;
+        self.delete_keys(client, workers, slots.clone(), (&mut batch, &mut totals)).await?;
         let (mut reserved_keys, mut written_keys) = (BTreeSet::new(), BTreeSet::new());
-        while let Some(chunk) = keys.read_commands()? {
+        while let Some(chunk) = keys.as_mut().map_or(Ok(None), RebuiltKeys::read_commands)? {
             let (mut commands, mut parser) = (&chunk[..], create_parser());
             while let Some((slot, length)) = parse_command(&mut parser, commands)? {
                 let command = commands.split_off(..length).expect("the parser has consumed this much");
@@ -489,19 +531,20 @@ impl Restore<'_> {
                 }
                 totals.record_name(key);
                 if self.options.apply {
-                    // An application may have created it since the scan.
-                    if is_atomic && written_keys.insert(key.to_vec()) && !deleted_keys.contains(key) {
-                        batch.add_precautionary_deletion(key);
-                    }
+                    written_keys.extend(is_atomic.then(|| key.to_vec()));
                     batch.add_command(client, workers, slot, command).await?;
                 }
             }
         }
-        batch.send_commands(client, workers).await?;
+        let (fingerprint, transaction_count) = batch.finish_writes(client, workers).await?;
         if self.options.apply && is_atomic {
             self.check_no_other_key(client, slots, &written_keys).await?;
         }
-        Ok(KeyTotals { restored_count: keys.get_key_count() - reserved_keys.len() as u64, ..totals })
+        Ok(KeyTotals {
+            restored_count: keys.map_or(0, |keys| keys.get_key_count()) - reserved_keys.len() as u64,
+            fingerprint: (!is_atomic || transaction_count > 1).then_some(fingerprint),
+            ..totals
+        })
     }
 
     /// Fails if `slots` have a selected key besides `written_keys`. If it was created between the scan and the transaction, the
@@ -530,25 +573,19 @@ impl Restore<'_> {
         self.source.selection.contains_key(key) && !is_reserved_key(key)
     }
 
-    /// Counts the selected keys of the cluster in `slots`, and deletes them unless this is a preview. Returns their names if
-    /// the selection has one slot.
+    /// Counts the selected keys of the cluster in `slots`, and deletes them unless this is a preview.
     async fn delete_keys(
         &self,
         client: &Client,
         workers: &Workers,
         slots: Range<Slot>,
         (batch, totals): (&mut Batch, &mut KeyTotals),
-    ) -> anyhow::Result<BTreeSet<Vec<u8>>> {
+    ) -> anyhow::Result<()> {
         let convert_error = |error| anyhow!("cannot replace the keys of the slots {slots:?}: {error}");
         let keyspace = Keyspace::open(client).await.map_err(convert_error)?;
-        let (mut start, mut deleted_keys) = (slots.start, BTreeSet::new());
-        while start < slots.end {
-            let partition = get_partition(start, self.target_partition_count);
-            let partition_slots = get_slot_range(partition, self.target_partition_count);
-            let part = start..partition_slots.end.min(slots.end);
-            start = part.end;
+        for (partition, part) in split_slots(slots.clone(), self.target_partition_count) {
             if self.source.selection == KeySelection::All
-                && part == partition_slots
+                && part == get_slot_range(partition, self.target_partition_count)
                 && !part.contains(&compute_slot(PROGRESS_KEY.as_bytes()))
             {
                 totals.replaced_count += keyspace.count_partition(partition).await.map_err(convert_error)?;
@@ -563,13 +600,12 @@ impl Restore<'_> {
                     totals.replaced_count += 1;
                     totals.record_name(key);
                     if self.options.apply {
-                        deleted_keys.extend(self.source.selection.find_slot().map(|_| key.to_vec()));
                         batch.add_deletion(client, workers, key).await?;
                     }
                 }
             }
         }
-        Ok(deleted_keys)
+        Ok(())
     }
 }
 

@@ -2,11 +2,11 @@
 
 use std::borrow::Cow;
 
-use rushkv_resp::limits::MAX_REQUEST_BYTES;
+use rushkv_resp::limits::{MAX_KEY_BYTES, MAX_REQUEST_BYTES};
 use rushkv_resp::{encode_request, split_arguments};
 
-/// The largest command that is sent whole. The rest of a request is for its transaction and its envelope.
-const MAX_COMMAND_BYTES: usize = MAX_REQUEST_BYTES - (16 << 10);
+/// The largest command that is sent whole. The rest of a request is for its envelope, and for two more commands with its key.
+const MAX_COMMAND_BYTES: usize = MAX_REQUEST_BYTES - 2 * MAX_KEY_BYTES - (16 << 10);
 /// An upper bound of the encoding of an argument, without its contents.
 const ARGUMENT_OVERHEAD_BYTES: usize = 16;
 /// The group that exists while a stream without entries is created.

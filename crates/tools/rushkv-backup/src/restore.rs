@@ -1,18 +1,23 @@
 //! `admin restore`: checks a backup, then replays its commands through the native client.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
 use rushkv_cli_support::admin_client::AdminClient;
 use rushkv_client::{Client, Request};
+use rushkv_commands::resolve_command;
 use rushkv_proxy::Keyspace;
 use rushkv_resp::Reply;
 use rushkv_resp::limits::MAX_REQUEST_BYTES;
-use rushkv_types::{FeatureVersion, PartitionId, Slot, Version, WallTime, compute_slot, get_partition};
+use rushkv_types::{
+    FeatureVersion, PartitionId, Slot, Version, WallTime, compute_slot, get_partition, get_slot_range,
+};
 use tokio::task::JoinSet;
 
 use super::create::{RETRY_TIMEOUT, is_rejected_by_earlier_release};
+use super::fingerprint::{Fingerprint, KeyState};
 use super::format::{Manifest, visit_commands};
 use super::lease::{Expiry, Lease, MAX_RENEWAL_AGE};
 use super::replay::{CommandAdapter, is_error_harmless};
@@ -35,6 +40,8 @@ const ELEMENT_OVERHEAD_BYTES: usize = 24;
 const FULL_DISK_DELAY: Duration = Duration::from_secs(1);
 /// Exists in the target cluster from before the first write of a restore until after its last one.
 pub(super) const LOCK_KEY: &str = "rushkv:restore-in-progress";
+pub(super) const FOREIGN_WRITE_ERROR: &str =
+    "an application has changed a key during the restore; keep it away from the restored keys";
 
 /// Fails unless the backup is complete and undamaged. It needs no cluster.
 pub fn check_backup(options: &BackupOptions, is_json: bool) -> anyhow::Result<()> {
@@ -78,32 +85,46 @@ pub async fn restore_backup(
     require_empty_cluster(client, 0).await?;
     check_files(options, &manifest).context("nothing was restored")?;
     let source = SourceHistory {
-        time: manifest.ended_at_ms.unwrap_or(manifest.started_at_ms),
+        time: manifest.find_end_time(&options.directory)?,
         version: manifest.max_key_version,
     };
     advance_versions(client, status.partitions.len() as u32, source, |_| Some(Records::Lost(None)))
         .await
         .context("nothing was restored")?;
     let lease = lock_empty_cluster(client).await?;
+    write_files(client, options, &manifest, &lease)
+        .context("the restore is incomplete; empty the cluster before repeating it")?;
+    unlock_cluster(client, &lease).await.context("all keys were written")?;
+    print_summary("restored", &options.directory, &manifest, is_json)
+}
 
-    let (workers, config) =
-        (Workers::new("restoring", manifest.partition_count, &options.limits), client.get_config());
+/// Writes the keys of all files, and then checks that the cluster has exactly those.
+fn write_files(
+    client: &AdminClient,
+    options: &BackupOptions,
+    manifest: &Manifest,
+    lease: &Lease,
+) -> anyhow::Result<()> {
+    let workers = Workers::new("restoring", manifest.partition_count, &options.limits);
+    let create_client = || Client::new(client.get_config().clone());
     let restore_file = async |client: &mut Client, partition| {
         let mut batch = Batch::new(false);
         visit_commands(&options.directory, &manifest.partitions[partition], async |slot, command| {
             batch.add_command(client, &workers, slot, command).await
         })
         .await?;
-        batch.send_commands(client, &workers).await
+        Ok(batch.finish_writes(client, &workers).await?.0)
     };
-    workers
-        .map_partitions(
-            || Client::new(config.clone()),
-            async |client, partition| lease.guard_writes(restore_file(client, partition)).await,
-        )
-        .context("the restore is incomplete; empty the cluster before repeating it")?;
-    unlock_cluster(client, &lease).await.context("all keys were written")?;
-    print_summary("restored", &options.directory, &manifest, is_json)
+    let fingerprints = workers.map_partitions(create_client, async |client, partition| {
+        lease.guard_writes(restore_file(client, partition)).await
+    })?;
+    let verify_keys = async |client: &mut Client, partition| {
+        let slots = get_slot_range(partition, manifest.partition_count);
+        ensure!(fingerprints[partition].matches_cluster(client, slots, |_| true).await?, FOREIGN_WRITE_ERROR);
+        Ok(())
+    };
+    let workers = Workers::new("verifying", manifest.partition_count, &options.limits);
+    workers.map_partitions(create_client, verify_keys).map(drop)
 }
 
 /// The end of the history that a restore continues.
@@ -166,6 +187,18 @@ pub(super) fn find_partition_keys(partition_count: u32) -> BTreeMap<PartitionId,
     partition_keys
 }
 
+/// Iterates over the partitions that have some of `slots`, each with its part of them.
+pub(super) fn split_slots(
+    slots: Range<Slot>,
+    partition_count: u32,
+) -> impl Iterator<Item = (PartitionId, Range<Slot>)> {
+    let [first, last] = [slots.start, slots.end - 1].map(|slot| get_partition(slot, partition_count).0);
+    (first..=last).map(PartitionId).map(move |partition| {
+        let partition_slots = get_slot_range(partition, partition_count);
+        (partition, slots.start.max(partition_slots.start)..slots.end.min(partition_slots.end))
+    })
+}
+
 /// Creates [`LOCK_KEY`], which only one of several concurrent restores can do. Fails if the cluster has another key.
 /// The lease shows whether a `FLUSHALL` has deleted it.
 async fn lock_empty_cluster(client: &AdminClient) -> anyhow::Result<Lease> {
@@ -213,25 +246,100 @@ async fn require_empty_cluster(client: &AdminClient, lock_key_count: i64) -> any
     Ok(())
 }
 
-/// Consecutive commands on one slot.
+/// A key whose commands are being sent.
 #[derive(Default)]
+struct OpenKey {
+    state: KeyState,
+    /// Its last command is `SET`, so it has the version of its transaction.
+    is_string: bool,
+}
+
+impl OpenKey {
+    fn record_command(&mut self, name: &str, arguments: &[&[u8]]) {
+        let parse_time = |index: usize| str::from_utf8(arguments.get(index)?).ok()?.parse().ok();
+        self.is_string = name == "set";
+        match name {
+            "set" => self.state.deadline = parse_time(4),
+            "pexpireat" => self.state.deadline = parse_time(2),
+            "hpexpireat" => {
+                self.state.field_deadline = self.state.field_deadline.into_iter().chain(parse_time(2)).min()
+            }
+            _ => {}
+        }
+    }
+}
+
+/// The unsent commands of a [`Batch`], which have one slot.
+#[derive(Default)]
+struct PendingTransaction {
+    slot: Slot,
+    commands: Vec<u8>,
+    /// What counts toward its limits. That excludes the commands of [`Self::add_key_command`].
+    command_count: usize,
+    command_bytes: usize,
+    name_bytes: usize,
+    reply_count: usize,
+    /// The keys that it completes, each with the index of the reply that has its version.
+    keys: Vec<(KeyState, Option<usize>)>,
+    /// The expected first reply, if it continues a key that cannot have expired.
+    continued_version: Option<u64>,
+}
+
+impl PendingTransaction {
+    /// Appends the command `name key`, and returns the index of its reply.
+    fn add_key_command(&mut self, name: &[u8], key: &[u8]) -> usize {
+        rushkv_resp::encode_request(&mut self.commands, &[name, key]);
+        self.reply_count += 1;
+        self.reply_count - 1
+    }
+
+    /// Executes the commands exactly once, and returns their version and their replies.
+    async fn execute_commands(&self, client: &Client) -> anyhow::Result<(u64, Reply<'static>)> {
+        let (slot, commands, started_at) = (self.slot, &self.commands, Instant::now());
+        let request = Request { slot, is_write: true, is_transaction: true, commands, ..Request::default() };
+        let (version, reply) = loop {
+            let response = client.submit_request(request).await?;
+            let reply = response.decode_reply().context("the reply is malformed")?;
+            if !reply.as_error().is_some_and(|message| message.starts_with(b"OOM "))
+                || started_at.elapsed() > RETRY_TIMEOUT
+            {
+                break (response.version, reply);
+            }
+            tokio::time::sleep(FULL_DISK_DELAY).await;
+        };
+        let replies = reply.as_array().unwrap_or(std::slice::from_ref(&reply));
+        if let Some(message) =
+            replies.iter().filter_map(Reply::as_error).find(|message| !is_error_harmless(message))
+        {
+            bail!("a write to slot {slot} failed: {}", String::from_utf8_lossy(message));
+        }
+        Ok((version, reply))
+    }
+}
+
+/// Writes keys in transactions of one slot each, and records the state in which it leaves them.
 pub(super) struct Batch {
     is_atomic: bool,
-    slot: Slot,
-    command_count: usize,
-    name_bytes: usize,
-    commands: Vec<u8>,
-    /// The part of `commands` from [`Self::add_precautionary_deletion`].
-    uncounted_bytes: usize,
+    transaction: PendingTransaction,
+    transaction_count: usize,
+    open_key: Option<OpenKey>,
     adapter: CommandAdapter,
+    fingerprint: Fingerprint,
 }
 
 impl Batch {
     pub fn new(is_atomic: bool) -> Self {
-        Self { is_atomic, ..Self::default() }
+        Self {
+            is_atomic,
+            transaction: PendingTransaction::default(),
+            transaction_count: 0,
+            open_key: None,
+            adapter: CommandAdapter::default(),
+            fingerprint: Fingerprint::new(),
+        }
     }
 
-    /// Appends `command`, after sending the earlier ones if it does not fit.
+    /// Appends `command`, after sending the earlier ones if it does not fit. The commands of a key must be consecutive.
     pub async fn add_command(
         &mut self,
         client: &Client,
@@ -239,13 +347,29 @@ impl Batch {
         slot: Slot,
         command: &[u8],
     ) -> anyhow::Result<()> {
+        let arguments = rushkv_resp::split_arguments(command);
+        let resolved = resolve_command(&arguments).ok().context("the command is invalid")?;
+        let (name, key) = (resolved.spec.name, resolved.get_keys()[0]);
+        if self.open_key.as_ref().is_some_and(|open_key| open_key.state.name != key) {
+            self.close_key();
+        }
         for command in self.adapter.adapt_command(command) {
-            self.add_adapted_command(client, workers, slot, &command).await?;
+            self.reserve_command(client, workers, slot, &command).await?;
+            // An application may have created the key. The deletion also cancels the receipts of a queue that is empty.
+            if self.open_key.is_none() && name != "set" {
+                self.transaction.add_key_command(b"DEL", key);
+            }
+            let create_key = || OpenKey {
+                state: KeyState { name: key.to_vec(), ..KeyState::default() },
+                is_string: false,
+            };
+            self.open_key.get_or_insert_with(create_key).record_command(name, &arguments);
+            self.append_command(&command);
         }
         Ok(())
     }
 
-    /// Appends the deletion of `key`.
+    /// Appends the deletion of `key`. It must precede [`Self::add_command`].
     pub async fn add_deletion(
         &mut self,
         client: &Client,
@@ -254,18 +378,36 @@ impl Batch {
     ) -> anyhow::Result<()> {
         let mut command = Vec::new();
         rushkv_resp::encode_request(&mut command, &[b"DEL", key]);
-        self.add_command(client, workers, compute_slot(key), &command).await
+        self.reserve_command(client, workers, compute_slot(key), &command).await?;
+        self.append_command(&command);
+        Ok(())
     }
 
-    /// Appends the deletion of `key`, which is probably absent, and which the next command writes. It counts toward no limit of the batch.
-    pub fn add_precautionary_deletion(&mut self, key: &[u8]) {
-        let old_bytes = self.commands.len();
-        rushkv_resp::encode_request(&mut self.commands, &[b"DEL", key]);
-        self.uncounted_bytes += self.commands.len() - old_bytes;
-        self.slot = compute_slot(key);
+    /// Sends the remaining commands. Returns the fingerprint of the written keys, and the number of transactions.
+    pub async fn finish_writes(
+        mut self,
+        client: &Client,
+        workers: &Workers,
+    ) -> anyhow::Result<(Fingerprint, usize)> {
+        self.close_key();
+        self.send_commands(client, workers).await?;
+        Ok((self.fingerprint, self.transaction_count))
     }
 
-    async fn add_adapted_command(
+    fn close_key(&mut self) {
+        if let Some(OpenKey { state, is_string }) = self.open_key.take() {
+            let index = (!is_string).then(|| self.transaction.add_key_command(b"RKV.VERSION", &state.name));
+            self.transaction.keys.push((state, index));
+        }
+    }
+
+    fn append_command(&mut self, command: &[u8]) {
+        self.transaction.commands.extend_from_slice(command);
+        self.transaction.reply_count += 1;
+    }
+
+    /// Counts `command` toward the limits of the transaction, after sending that if `command` does not fit.
+    async fn reserve_command(
         &mut self,
         client: &Client,
         workers: &Workers,
@@ -277,49 +419,49 @@ impl Batch {
         } else {
             (BATCH_COMMANDS, BATCH_BYTES, BATCH_NAME_BYTES)
         };
-        let arguments = rushkv_resp::split_arguments(command);
+        let (arguments, pending) = (rushkv_resp::split_arguments(command), &self.transaction);
         let name_bytes = (arguments[1].len() + ELEMENT_OVERHEAD_BYTES) * arguments.len();
-        if slot != self.slot
-            || self.name_bytes + name_bytes + 2 * command.len() > max_name_bytes
-            || self.command_count >= max_count
-            || self.commands.len() - self.uncounted_bytes >= max_bytes
-            || self.commands.len() + command.len() > MAX_REQUEST_BYTES / 2
+        if slot != pending.slot
+            || pending.name_bytes + name_bytes + 2 * command.len() > max_name_bytes
+            || pending.command_count >= max_count
+            || pending.command_bytes >= max_bytes
+            || pending.commands.len() + command.len() > MAX_REQUEST_BYTES / 2
         {
             self.send_commands(client, workers).await?;
         }
-        self.slot = slot;
-        self.command_count += 1;
-        self.name_bytes += name_bytes;
-        self.commands.extend_from_slice(command);
+        self.transaction.slot = slot;
+        self.transaction.command_count += 1;
+        self.transaction.command_bytes += command.len();
+        self.transaction.name_bytes += name_bytes;
         Ok(())
     }
 
-    /// Executes the commands exactly once, and empties the batch.
-    pub async fn send_commands(&mut self, client: &Client, workers: &Workers) -> anyhow::Result<()> {
-        let Self { slot, commands, adapter, .. } = std::mem::replace(self, Self::new(self.is_atomic));
-        self.adapter = adapter;
-        if commands.is_empty() {
+    /// Executes the pending transaction. If a key is open, the next one starts by checking that nobody has changed it in between.
+    async fn send_commands(&mut self, client: &Client, workers: &Workers) -> anyhow::Result<()> {
+        let mut transaction = std::mem::take(&mut self.transaction);
+        if transaction.commands.is_empty() {
             return Ok(());
         }
-        let request =
-            Request { slot, is_write: true, is_transaction: true, commands: &commands, ..Request::default() };
-        let started_at = Instant::now();
-        let reply = loop {
-            let reply =
-                client.submit_request(request).await?.decode_reply().context("the reply is malformed")?;
-            if !reply.as_error().is_some_and(|message| message.starts_with(b"OOM "))
-                || started_at.elapsed() > RETRY_TIMEOUT
-            {
-                break reply;
-            }
-            tokio::time::sleep(FULL_DISK_DELAY).await;
+        let open_key = self.open_key.as_ref().map(|key| &key.state);
+        let open_key = open_key.map(|key| (key, transaction.add_key_command(b"RKV.VERSION", &key.name)));
+        let (write_version, reply) = transaction.execute_commands(client).await?;
+        let get_version = |index: usize| {
+            let version = reply.as_array().and_then(|replies| replies.get(index)?.as_integer());
+            version.map(i64::cast_unsigned).context("the reply lacks the version of a key")
         };
-        let replies = reply.as_array().unwrap_or(std::slice::from_ref(&reply));
-        if let Some(message) =
-            replies.iter().filter_map(Reply::as_error).find(|message| !is_error_harmless(message))
-        {
-            bail!("a write to slot {slot} failed: {}", String::from_utf8_lossy(message));
+        if let Some(expected_version) = transaction.continued_version {
+            ensure!(get_version(0)? == expected_version, FOREIGN_WRITE_ERROR);
         }
-        workers.record_bytes(commands.len()).await
+        for (key, index) in transaction.keys {
+            let version = index.map_or(Ok(write_version), get_version)?;
+            self.fingerprint.add_key(&KeyState { version, ..key });
+        }
+        if let Some((key, index)) = open_key.filter(|(key, _)| key.deadline.or(key.field_deadline).is_none())
+        {
+            self.transaction.continued_version = Some(get_version(index)?);
+            self.transaction.add_key_command(b"RKV.VERSION", &key.name);
+        }
+        self.transaction_count += 1;
+        workers.record_bytes(transaction.command_bytes).await
     }
 }

@@ -14,11 +14,12 @@ use rushkv_types::standby::TransferStatus;
 use rushkv_types::{PartitionId, Slot, WallTime, get_slot_range};
 use serde::{Deserialize, Serialize};
 
+use super::fingerprint::Fingerprint;
 use super::lease::Lease;
 use super::restore::{LOCK_KEY, execute_command};
 
-/// A hash that has, for each partition of a source that an unfinished run has completed, the id of that run and that of the
-/// target's history.
+/// A hash that has, for each partition of a source that an unfinished run has completed, the id of that run, that of the
+/// target's history, and the fingerprint of the keys.
 pub(super) const PROGRESS_KEY: &str = "rushkv:restore-progress";
 /// A hash with the record of each unfinished run, under a description of its command.
 pub(super) const RUNS_KEY: &str = "{rushkv:restore-progress}:runs";
@@ -178,7 +179,7 @@ impl Run {
     }
 
     fn format_progress(&self) -> String {
-        format!("{} {}", self.record.id, self.target_history)
+        format!("{} {} ", self.record.id, self.target_history)
     }
 
     /// Returns whether another run has left some of the slots incomplete.
@@ -186,14 +187,13 @@ impl Run {
         self.overlapping.values().any(|record| record.result.is_some())
     }
 
-    /// Returns the partitions that earlier processes of this run have completed.
-    pub async fn fetch_finished_partitions(&self) -> anyhow::Result<BTreeSet<PartitionId>> {
-        let (fields, expected) = (fetch_hash(&self.client, PROGRESS_KEY).await?, self.format_progress());
-        Ok(fields
-            .iter()
-            .filter(|(_, value)| *value == expected)
-            .filter_map(|(field, _)| field.parse().ok())
-            .collect())
+    /// Returns the partitions that earlier processes of this run have completed, with the fingerprints of their keys.
+    pub async fn fetch_finished_partitions(&self) -> anyhow::Result<BTreeMap<PartitionId, Fingerprint>> {
+        let (fields, prefix) = (fetch_hash(&self.client, PROGRESS_KEY).await?, self.format_progress());
+        let parse_field = |(field, value): &(String, String)| {
+            Some((field.parse().ok()?, serde_json::from_str(value.strip_prefix(&prefix)?).ok()?))
+        };
+        Ok(fields.iter().filter_map(parse_field).collect())
     }
 
     /// Stores `result`, and cancels the progress that other runs have made in the slots. It must precede the first change.
@@ -212,19 +212,30 @@ impl Run {
         self.execute_transaction(lease, transaction).await
     }
 
-    /// Records that this run has completed `partition`.
-    pub async fn record_progress(&self, client: &Client, partition: PartitionId) -> anyhow::Result<()> {
-        let arguments = ["HSET", PROGRESS_KEY, &partition.to_string(), &self.format_progress()];
+    /// Records that this run has completed `partition`. If `fingerprint` is too large for that, a repetition restores it again.
+    pub async fn record_progress(
+        &self,
+        client: &Client,
+        partition: PartitionId,
+        fingerprint: &Fingerprint,
+    ) -> anyhow::Result<()> {
+        let value = self.format_progress() + &fingerprint.format_json().unwrap_or_default();
+        let arguments = ["HSET", PROGRESS_KEY, &partition.to_string(), &value];
         Ok(client.execute_command(&arguments).await.map(drop)?)
     }
 
     /// Ends `lease` after a failure that has preceded any change by this process.
     pub async fn release_slots(&self, lease: &Lease) -> anyhow::Result<()> {
-        let mut transaction = Transaction::new().add_command(&["DEL", &lease.get_key()]);
         if self.record.lease_id == lease.id && self.record.result.is_none() {
-            transaction = transaction.add_command(&["HDEL", RUNS_KEY, &self.description]);
+            let transaction = Transaction::new().add_command(&["HDEL", RUNS_KEY, &self.description]);
+            self.execute_transaction(lease, transaction).await?;
         }
-        self.execute_transaction(lease, transaction).await
+        self.end_lease(lease).await
+    }
+
+    /// Deletes the key of `lease`. A write that the lease guards cannot do that, because a renewal may notice it before its reply arrives.
+    async fn end_lease(&self, lease: &Lease) -> anyhow::Result<()> {
+        execute_command(&self.client, &["DEL", &lease.get_key()]).await.map(drop)
     }
 
     /// Deletes the state of this run. With `has_all_keys`, it also removes its slots from the runs whose keys it has replaced.
@@ -255,11 +266,7 @@ impl Run {
             };
             lease.guard_writes(update_runs(&client, &version, command)).await?;
         }
-        let mut transaction = Transaction::new().add_command(&["DEL", &lease.get_key()]).add_command(&[
-            "HDEL",
-            RUNS_KEY,
-            &self.description,
-        ]);
+        let mut transaction = Transaction::new().add_command(&["HDEL", RUNS_KEY, &self.description]);
         // This includes the progress of a run whose record has been deleted.
         for (field, value) in fetch_hash(&self.client, PROGRESS_KEY).await? {
             if self.record.owns_progress(&value) || has_all_keys && self.has_all_slots() {
@@ -267,7 +274,9 @@ impl Run {
             }
         }
         delete_pin(self.record.id);
-        self.execute_transaction(lease, transaction).await
+        self.execute_transaction(lease, transaction).await?;
+        // It expires anyway.
+        self.end_lease(lease).await.or(Ok(()))
     }
 
     /// Returns whether it has every slot of the cluster.

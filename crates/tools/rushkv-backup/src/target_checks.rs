@@ -10,7 +10,7 @@ use rushkv_types::{PartitionId, WallTime, compute_slot};
 use super::restore::find_partition_keys;
 
 /// The time of a partition exceeds that of a correct clock by less.
-const MAX_TIME_LEAD_MS: u64 = 2_000;
+pub(super) const MAX_TIME_LEAD_MS: u64 = 2_000;
 
 fn parse_time_reply(reply: &Reply<'_>) -> Option<WallTime> {
     let parse_field = |field: &Reply<'_>| str::from_utf8(field.as_bytes()?).ok()?.parse::<u64>().ok();
@@ -24,28 +24,21 @@ pub(super) async fn fetch_cluster_time(client: &AdminClient) -> anyhow::Result<W
     parse_time_reply(&reply).with_context(|| format!("the reply to TIME is {reply:?}"))
 }
 
-/// Fails unless this cluster, and not its standby, serves `partitions`, and they accept new data. Unless `accepts_early_expiry`, it also
-/// fails if a wrong clock has moved the time of one into the future.
-pub(super) async fn check_partitions(
-    client: &AdminClient,
-    status: &ClusterStatus,
+/// Returns the latest time of any of `partitions`, by which their keys expire, and its partition.
+pub(super) async fn fetch_latest_time(
+    client: &Client,
+    partition_count: u32,
     partitions: impl Iterator<Item = PartitionId>,
-    accepts_early_expiry: bool,
-) -> anyhow::Result<()> {
-    let (native_client, mut calls) = (Client::new(client.get_config().clone()), Vec::new());
-    let keys = find_partition_keys(status.partitions.len() as u32);
+) -> anyhow::Result<(WallTime, PartitionId)> {
+    let (keys, mut calls) = (find_partition_keys(partition_count), Vec::new());
     for partition in partitions {
-        ensure!(
-            !status.partitions[partition].has_full_disk,
-            "a member of partition {partition} has a full disk; `rushkv admin status` names it"
-        );
         // In a transaction with a key, `TIME` has the time of the partition.
         let (key, mut commands) = (&keys[&partition], Vec::new());
         encode_request(&mut commands, &["TIME"]);
         encode_request(&mut commands, &["EXISTS", key]);
         let slot = compute_slot(key.as_bytes());
         let request = Request { slot, is_transaction: true, commands: &commands, ..Request::default() };
-        calls.push((partition, native_client.submit_request(request)));
+        calls.push((partition, client.submit_request(request)));
     }
     let mut latest = (0, PartitionId::FIRST);
     for (partition, call) in calls {
@@ -60,7 +53,28 @@ pub(super) async fn check_partitions(
         };
         latest = latest.max((time.with_context(describe_reply)?, partition));
     }
-    let (lead_ms, partition) = (latest.0.saturating_sub(fetch_cluster_time(client).await?), latest.1);
+    Ok(latest)
+}
+
+/// Fails unless this cluster, and not its standby, serves `partitions`, and they accept new data. Unless `accepts_early_expiry`, it also
+/// fails if a wrong clock has moved the time of one into the future.
+pub(super) async fn check_partitions(
+    client: &AdminClient,
+    status: &ClusterStatus,
+    partitions: impl Iterator<Item = PartitionId>,
+    accepts_early_expiry: bool,
+) -> anyhow::Result<()> {
+    let partitions: Vec<_> = partitions.collect();
+    for &partition in &partitions {
+        ensure!(
+            !status.partitions[partition].has_full_disk,
+            "a member of partition {partition} has a full disk; `rushkv admin status` names it"
+        );
+    }
+    let native_client = Client::new(client.get_config().clone());
+    let (time, partition) =
+        fetch_latest_time(&native_client, status.partitions.len() as u32, partitions.into_iter()).await?;
+    let lead_ms = time.saturating_sub(fetch_cluster_time(client).await?);
     ensure!(
         lead_ms <= MAX_TIME_LEAD_MS || accepts_early_expiry,
         "wrong clocks have left the time of partition {partition} {} s ahead, so restored keys would expire that much early; restore \

@@ -470,6 +470,9 @@ fn feed_and_archive_of_a_standby_have_each_write_of_a_copied_batch() {
             "{message}"
         );
     }
+    let backup = format!("backup {}/backup", standby.directory.path().display());
+    let message = standby.run_admin_line(&backup).unwrap_err().to_string();
+    assert!(message.contains("is served by cluster") && !message.contains("unavailable for"), "{message}");
     assert_eq!(read_users(&active), later_state);
     active.run_admin_line(&restore).unwrap();
     assert_eq!(read_users(&active), earlier_state);
@@ -812,33 +815,122 @@ fn restore_of_a_hash_key_replaces_the_keys_that_are_created_after_its_scan() {
 }
 
 #[test]
-#[should_panic(expected = "the restore has succeeded with the write of an application")]
-fn known_issue_restore_of_all_keys_keeps_the_write_of_an_application() {
+fn restore_fails_after_the_write_of_an_application_and_its_repetition_undoes_that() {
     let directory = create_memory_directory();
     let cluster = start_archived_cluster(&[format!("archive={}", directory.path().display())]);
     let archive = format!("--archive={}", directory.path().display());
-    let large_key = (0..).map(|index| format!("large:{index}")).find(|key| find_partition(key) == 3).unwrap();
-    cluster.execute_line(&format!("SET {large_key} {}", "v".repeat(1 << 20)));
-    let time = wait_for_archive(&cluster, &archive);
-    let mut process = start_admin(
-        &cluster,
-        &format!("archive restore {archive} --time {time} --apply --parallelism=1 --max-rate=64KiB"),
-    );
-    // The rate limit keeps the restore in a later partition.
-    wait_until(TIMEOUT, || {
-        ensure!(
-            cluster.execute_line("HEXISTS rushkv:restore-progress 0").as_integer() == Some(1),
-            "not finished"
-        );
+    let find_key = |name: &str, partition| {
+        (0..).map(|index| format!("{name}:{index}")).find(|key| find_partition(key) == partition).unwrap()
+    };
+    let [created_key, changed_key, deleted_key] = [0, 1, 2].map(|partition| find_key("key", partition));
+    cluster.execute_line(&format!("RPUSH {changed_key} item"));
+    cluster.execute_line(&format!("SET {deleted_key} value EX 3600"));
+    cluster.execute_line(&format!("SET {} {}", find_key("large", 3), "v".repeat(512 << 10)));
+    let restore =
+        format!("archive restore {archive} --time {} --apply", wait_for_archive(&cluster, &archive));
+    // The rate limit keeps the restore in its last partition.
+    let mut process = start_admin(&cluster, &format!("{restore} --parallelism=1 --max-rate=128KiB"));
+    let require_progress = || {
+        ensure!(cluster.execute_line("HLEN rushkv:restore-progress").as_integer() >= Some(3), "not finished");
         Ok(())
-    })
-    .unwrap();
-    let key = (0..).map(|index| format!("later:{index}")).find(|key| find_partition(key) == 0).unwrap();
-    let is_written = cluster.execute_line(&format!("SET {key} 1")).as_error().is_none();
+    };
+    wait_until(TIMEOUT, require_progress).unwrap();
+    cluster.execute_line(&format!("SET {created_key} value"));
+    cluster.execute_line(&format!("LSET {changed_key} 0 other"));
+    cluster.execute_line(&format!("DEL {deleted_key}"));
     assert!(
-        !(is_written && process.0.wait().unwrap().success()),
+        !process.0.wait().unwrap().success(),
         "the restore has succeeded with the write of an application"
     );
+    let message = std::io::read_to_string(process.0.stderr.take().unwrap()).unwrap();
+    assert!(message.contains("an application has changed a key"), "{message}");
+
+    let output = cluster.run_admin_line(&restore).unwrap();
+    assert!(output.contains("had completed 1 of these partitions"), "{output}");
+    assert_eq!(cluster.execute_line(&format!("EXISTS {created_key}")).as_integer(), Some(0));
+    assert_eq!(cluster.execute_line(&format!("LINDEX {changed_key} 0")).as_bytes(), Some(&b"item"[..]));
+    assert_eq!(cluster.execute_line(&format!("EXISTS {deleted_key}")).as_integer(), Some(1));
+}
+
+#[test]
+fn restore_into_its_source_needs_a_time_while_the_archive_is_disabled() {
+    let directory = create_memory_directory();
+    let cluster = start_archived_cluster(&[format!("archive={}", directory.path().display())]);
+    let archive = format!("--archive={}", directory.path().display());
+    let (earlier_state, time) = (read_users(&cluster), wait_for_archive(&cluster, &archive));
+    cluster.run_admin_line("archive disable").unwrap();
+    write_users(&cluster, "second");
+    let (later_state, restore) = (read_users(&cluster), format!("archive restore {archive} --apply"));
+    let message = cluster.run_admin_line(&restore).unwrap_err().to_string();
+    assert!(message.contains("pass a --time"), "{message}");
+    assert_eq!(read_users(&cluster), later_state);
+    cluster.run_admin_line(&format!("{restore} --time {time}")).unwrap();
+    assert_eq!(read_users(&cluster), earlier_state);
+}
+
+#[test]
+fn restore_of_a_prefix_rebuilds_only_the_partitions_with_a_selected_key() {
+    let directory = create_memory_directory();
+    let cluster = start_archived_cluster(&[format!("archive={}", directory.path().display())]);
+    let archive = format!("--archive={}", directory.path().display());
+    cluster.execute_line("SET key value");
+    wait_for_archive(&cluster, &archive);
+    // A rebuild fails without its scratch directory.
+    for partition in 0..4 {
+        let options = format!(
+            "--prefix key --partitions {partition} --scratch-dir {}/absent",
+            directory.path().display()
+        );
+        let result = cluster.run_admin_line(&format!("archive restore {archive} {options}"));
+        assert_eq!(result.is_err(), partition == find_partition("key"), "{result:?}");
+    }
+}
+
+#[test]
+fn restore_exceeds_the_versions_of_keys_that_were_deleted_before_the_snapshot() {
+    let directory = create_memory_directory();
+    let option = format!("archive={}", directory.path().display());
+    let start_cluster = |extra_arguments| {
+        SecureCluster::start(ClusterSettings {
+            server_count: 3,
+            manager_count: 1,
+            partition_count: 1,
+            extra_arguments,
+        })
+    };
+    let source = start_cluster(vec![format!("--server-option={option}")]);
+    let version_ahead = (UNIX_EPOCH.elapsed().unwrap() + Duration::from_secs(30 * 86_400)).as_micros();
+    source.execute_line(&format!("RKV.ADVANCE key {version_ahead} 0"));
+    source.execute_line("SET key 1");
+    let source_version = source.execute_line("RKV.VERSION key").as_integer().unwrap();
+    source.execute_line("DEL key");
+    wait_until(TIMEOUT, || source.run_admin_line("verify")).unwrap();
+    source.run_admin_line("archive enable --interval 200ms").unwrap();
+    wait_for_archive(&source, &format!("--{option}"));
+    drop(source);
+
+    let target = start_cluster(Vec::new());
+    target.run_admin_line(&format!("archive restore --{option} --apply")).unwrap();
+    target.execute_line("SET key 2");
+    assert!(target.execute_line("RKV.VERSION key").as_integer().unwrap() > source_version);
+}
+
+#[test]
+fn error_names_an_untrusted_certificate_of_the_bucket() {
+    let settings = ClusterSettings {
+        server_count: 3,
+        manager_count: 1,
+        partition_count: 1,
+        extra_arguments: Vec::new(),
+    };
+    let cluster = SecureCluster::start(settings);
+    // A private authority has signed the certificate of this server.
+    let (path, address) = (cluster.directory.path().join("bucket.toml"), &cluster.list_addresses()[0]);
+    let keys = "access-key-id = 'id'\nsecret-access-key = 'secret'\nregion = 'local'";
+    fs::write(&path, format!("{keys}\nendpoint = 'https://{address}'")).unwrap();
+    let line = format!("archive status --archive=s3://bucket --archive-credentials={}", path.display());
+    let message = cluster.run_admin_line(&line).unwrap_err().to_string();
+    assert!(message.contains("invalid peer certificate"), "{message}");
 }
 
 #[test]

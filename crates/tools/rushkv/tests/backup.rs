@@ -9,6 +9,7 @@ use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::ensure;
 use common::adjustable_clock::{restart_with_adjustable_clock, start_with_adjustable_clock};
@@ -597,4 +598,81 @@ fn restore_stops_when_the_cluster_is_flushed() {
     };
     wait_until(TIMEOUT, flush_cluster).unwrap();
     assert!(!process.0.wait().unwrap().success());
+}
+
+/// Starts the restore of `directory` at a rate that leaves 1 s after each 256 KiB.
+fn start_slow_restore(database: &Database, directory: &Path) -> Process {
+    let mut command = database.cluster.create_tool_command("admin");
+    command.args(["restore", "--max-rate=256KiB"]).arg(directory);
+    Process(command.stderr(Stdio::piped()).spawn().unwrap())
+}
+
+#[test]
+fn restore_fails_if_an_application_writes_during_or_after_the_restore_of_a_key() {
+    for item_count in [1, 2] {
+        let (database, directory) = (Database::start(3, 1), tempfile::tempdir().unwrap());
+        (0..item_count)
+            .for_each(|_| _ = database.execute_command(&["RPUSH", "list", &"v".repeat(768 << 10)]));
+        database.run_admin("backup", directory.path()).unwrap();
+        database.execute_command(&["DEL", "list"]);
+        let mut process = start_slow_restore(&database, directory.path());
+        let push_item = || {
+            ensure!(
+                database.execute_command(&["RPUSHX", "list", "other"]) != Reply::Integer(0),
+                "the list is absent"
+            );
+            Ok(())
+        };
+        wait_until(TIMEOUT, push_item).unwrap();
+        assert!(
+            !process.0.wait().unwrap().success(),
+            "the restore has succeeded with the write of an application"
+        );
+        let message = std::io::read_to_string(process.0.stderr.take().unwrap()).unwrap();
+        assert!(message.contains("an application has changed a key"), "{message}");
+    }
+}
+
+#[test]
+fn restore_succeeds_while_its_keys_and_fields_expire() {
+    let (database, directory) = (Database::start(3, 1), tempfile::tempdir().unwrap());
+    for index in 0..100 {
+        let (hash, ttl_ms) = (format!("{{a}}:hash:{index}"), (2_000 + 100 * index).to_string());
+        database.execute_command(&["SET", &format!("{{a}}:string:{index}"), "value", "PX", &ttl_ms]);
+        database.execute_command(&["HSET", &hash, "expiring", "1", "other", "2"]);
+        let fields: &[&str] = if index % 2 == 0 { &["1", "expiring"] } else { &["2", "expiring", "other"] };
+        database.execute_command(&[&["HPEXPIRE", &hash, &ttl_ms, "FIELDS"], fields].concat());
+    }
+    // This key is in a later slot, so the others expire between their restore and its check.
+    let large_key =
+        (0..).map(|index| index.to_string()).find(|key| compute_slot(key.as_bytes()) > compute_slot(b"a"));
+    database.execute_command(&["SET", &large_key.unwrap(), &"v".repeat(1 << 20)]);
+    database.run_admin("backup", directory.path()).unwrap();
+    drop(database);
+    let target = Database::start(3, 2);
+    let mut process = start_slow_restore(&target, directory.path());
+    let message = std::io::read_to_string(process.0.stderr.take().unwrap()).unwrap();
+    assert!(process.0.wait().unwrap().success(), "{message}");
+}
+
+#[test]
+fn backup_without_an_end_time_refuses_the_retry_of_a_request_that_ran_during_it() {
+    const REQUEST: [&str; 5] = ["RKV.ONCE", "count", "request", "INCR", "count"];
+    let (source, directory) = (Database::start(3, 1), tempfile::tempdir().unwrap());
+    source.execute_command(&REQUEST);
+    source.run_admin("backup", directory.path()).unwrap();
+    // This is the manifest of release 0.4.0, if the backup has taken an hour.
+    let path = directory.path().join("manifest.json");
+    let mut manifest: serde_json::Value = serde_json::from_slice(&std::fs::read(&path).unwrap()).unwrap();
+    manifest.as_object_mut().unwrap().retain(|name, _| name != "ended_at_ms" && name != "max_key_version");
+    manifest["started_at_ms"] =
+        ((UNIX_EPOCH.elapsed().unwrap() - Duration::from_secs(3_600)).as_millis() as u64).into();
+    std::fs::write(path, manifest.to_string()).unwrap();
+    let target = Database::start(3, 1);
+    target.run_admin("restore", directory.path()).unwrap();
+    let result = target.runtime.block_on(target.client.execute_command(&REQUEST));
+    assert!(
+        result.as_ref().is_err_and(|error| error.to_string().contains("may have been executed")),
+        "{result:?}"
+    );
 }

@@ -5,7 +5,7 @@ use rushkv_types::server_details::ArchiveReport;
 use crate::history::join_addresses;
 use crate::view::ClusterView;
 
-/// Returns a warning for the servers that are behind, and one for those that have recently left a gap.
+/// Returns a warning for the servers that are behind, one for those that have recently left a gap, and one for a suspended pruning.
 pub(super) fn list_archive_warnings(view: &ClusterView) -> impl Iterator<Item = String> {
     let reports: Vec<(&str, &ArchiveReport)> = (view.stores.iter())
         .filter_map(|(id, store)| Some((view.state.get_address(*id), store.archive_report.as_deref()?)))
@@ -31,5 +31,9 @@ pub(super) fn list_archive_warnings(view: &ClusterView) -> impl Iterator<Item = 
             list_servers(|report| report.has_gap)
         )
     });
-    lag_warning.into_iter().chain(gap_warning)
+    let pin_warning = reports.iter().any(|(_, report)| report.is_pinned).then(|| {
+        "an unfinished restore suspends the pruning of the archive for up to 7 days; if it was interrupted, repeat its command"
+            .to_owned()
+    });
+    lag_warning.into_iter().chain(gap_warning).chain(pin_warning)
 }

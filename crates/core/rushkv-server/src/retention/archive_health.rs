@@ -58,16 +58,23 @@ impl ArchiveHealth {
         self.gap_at = Some(now);
     }
 
-    /// Returns what the managers must tell the operator. `lag` is that of the server's partitions.
-    pub fn build_report(&self, now: Instant, lag: Duration, interval: Duration) -> Option<ArchiveReport> {
+    /// Returns what the managers must tell the operator. `lag` and `is_pinned` are those of the server's partitions.
+    pub fn build_report(
+        &self,
+        now: Instant,
+        lag: Duration,
+        interval: Duration,
+        is_pinned: bool,
+    ) -> Option<ArchiveReport> {
         let lag = lag.max(now - self.reached_at);
         let is_behind = lag > 2 * interval + tuning::REPORTED_LAG_MARGIN;
         let error = self.error.as_ref().filter(|(time, _)| is_behind && now - *time <= lag);
         let has_gap = self.gap_at.is_some_and(|time| now - time < tuning::GAP_REPORT_DURATION);
-        (is_behind || has_gap).then(|| ArchiveReport {
+        (is_behind || has_gap || is_pinned).then(|| ArchiveReport {
             lag_s: is_behind.then_some(lag.as_secs()),
             error: error.map(|(_, message)| message.clone()),
             has_gap,
+            is_pinned,
         })
     }
 }

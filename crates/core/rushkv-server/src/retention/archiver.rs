@@ -114,6 +114,8 @@ struct PartitionArchive {
     max_sequence: u64,
     /// A check has failed during this promotion.
     has_failed_check: bool,
+    /// The pin of a restore has prevented the last pruning, so each check repeats that.
+    is_pinned: bool,
     /// The start of the last round that is restorable, or else the last time at which this server reached the store.
     archived_at: Instant,
 }
@@ -129,8 +131,8 @@ enum Outcome {
     SnapshotOpened(Owner, ReplicaId, StorageResult<(SnapshotId, StoredProgress)>),
     PageUploaded(Owner, Box<SnapshotUpload>, ArchiveResult<(usize, Option<SnapshotName>)>),
     SnapshotClosed,
-    /// Has the end of the chain, unless that is broken.
-    Checked(Owner, ArchiveResult<Option<LogCursor>>),
+    /// Has the end of the chain, unless that is broken, and whether a pin has prevented the pruning.
+    Checked(Owner, ArchiveResult<(Option<LogCursor>, bool)>),
     ProgressUploaded(Instant, ArchiveResult<UploadedProgress>),
 }
 
@@ -322,6 +324,7 @@ impl Archiver {
                 next_prune_at: now,
                 max_sequence: 0,
                 has_failed_check: false,
+                is_pinned: false,
                 // A store that fails here has probably failed for the predecessor too.
                 archived_at: self.health.reached_at,
             };
@@ -358,7 +361,8 @@ impl Archiver {
         self.next_tick_at = Instant::NEVER;
         let lag = self.compute_lag(scope.now);
         let build_report = |policy: ArchivePolicy| {
-            self.health.build_report(scope.now, lag, Duration::from_millis(policy.interval_ms))
+            let is_pinned = self.partitions.values().any(|archive| archive.is_pinned);
+            self.health.build_report(scope.now, lag, Duration::from_millis(policy.interval_ms), is_pinned)
         };
         scope.replicator.set_archive_report(self.policy.and_then(build_report));
         let Some(policy) = self.policy else {
@@ -697,7 +701,7 @@ impl Archiver {
         let interval = Duration::from_millis(policy.interval_ms) * tuning::ROUNDS_PER_CHECK;
         (archive.next_check_at, self.is_checking) =
             (scope.now + interval.max(tuning::MIN_CHECK_INTERVAL), true);
-        let should_prune = scope.now >= archive.next_prune_at;
+        let should_prune = scope.now >= archive.next_prune_at || archive.is_pinned;
         if should_prune {
             archive.next_prune_at =
                 scope.now + Duration::from_millis(policy.retention_ms / tuning::PRUNES_PER_RETENTION);
@@ -715,22 +719,27 @@ impl Archiver {
                 listing.list_last_chains().into_iter().find(|chain| chain.snapshot.generation == generation);
             let end =
                 chain.map(|chain| chain.get_cursor()).filter(|end| end.entry.version >= cursor.entry.version);
-            if should_prune && end.is_some() {
-                // The clocks of all servers can be ahead after a boot, and a deletion is final.
-                let now = now.min(read_store_time(&*store, server)?);
-                listing.prune_objects(&*store, generation, now, policy.retention_ms)?;
+            if !should_prune || end.is_none() {
+                return Ok((end, false));
             }
-            Ok(end)
+            // The clocks of all servers can be ahead after a boot, and a deletion is final.
+            let now = now.min(read_store_time(&*store, server)?);
+            Ok((end, listing.prune_objects(&*store, generation, now, policy.retention_ms)?))
         };
         scope.submit_job(JobLane::Archive, move |_| Outcome::Checked(owner, check()));
     }
 
     /// Starts over unless the chain has an `end` that belongs to this log.
-    fn finish_check(&mut self, scope: &mut Scope<'_>, owner: Owner, end: Option<LogCursor>) {
+    fn finish_check(
+        &mut self,
+        scope: &mut Scope<'_>,
+        owner: Owner,
+        (end, is_pinned): (Option<LogCursor>, bool),
+    ) {
         let partition = owner.partition;
-        let Some(&mut PartitionArchive { max_sequence, archived_at, .. }) = self.find_archive(owner) else {
-            return;
-        };
+        let Some(archive) = self.find_archive(owner) else { return };
+        archive.is_pinned = is_pinned;
+        let PartitionArchive { max_sequence, archived_at, .. } = *archive;
         if end.is_some_and(|end| scope.can_continue(partition, end)) {
             return;
         }
@@ -833,7 +842,7 @@ impl Archiver {
             Outcome::Checked(owner, result) => {
                 self.is_checking = false;
                 match result {
-                    Ok(end) => self.finish_check(scope, owner, end),
+                    Ok(check) => self.finish_check(scope, owner, check),
                     Err(error) => self.report_error(scope, &error),
                 }
             }

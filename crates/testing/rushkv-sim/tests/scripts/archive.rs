@@ -30,7 +30,7 @@ fn is_restorable(script: &Script) -> bool {
     let (progress, listing) = script.simulation.read_archive(PartitionId::FIRST).unwrap();
     let store = &*script.simulation.cluster.archive_store;
     let plan = listing.plan_restore(&progress, None).ok().flatten();
-    plan.is_some_and(|plan| plan.verify_objects(store, &KeySelection::All).is_ok())
+    plan.is_some_and(|mut plan| plan.verify_objects(store, &KeySelection::All).is_ok())
 }
 
 fn fetch_archive_warnings(script: &mut Script) -> Vec<String> {
