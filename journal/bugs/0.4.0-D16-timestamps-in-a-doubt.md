@@ -25,5 +25,5 @@ second script, with a TTL of 6 s and one of 60 s. They also pass without the fix
 
 **Cost.** After a jump of all clocks, `XREADGROUP`, claims and scripts that call `TIME` wait or get `TRYAGAIN` for the length of the jump, 60 s at most.
 
-**Limits.** A timestamp is early while half of the clocks stay behind. A delivery does not wait for a round trip, so one right after an unnoticed stop of both clocks
-of its primary can be dated early too. `TIME` without keys follows a wrong jump ahead of all clocks, as in Redis.
+**Limits.** A timestamp is early while half of the clocks stay behind. [A later fix](0.5.0-delivery-after-a-clock-stop.md) covers an unnoticed stop of both clocks
+of a primary. `TIME` without keys follows a wrong jump ahead of all clocks, as in Redis.

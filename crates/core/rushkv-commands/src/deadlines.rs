@@ -19,10 +19,10 @@ impl Environment {
     }
 
     /// Returns the time that a client gets or that is stored. It may start or end a duration, so neither end of a doubt is safe,
-    /// and the request waits unless the doubt is indefinite.
+    /// and the request waits unless the doubt is indefinite. A write also waits until the time is confirmed.
     #[inline]
     pub(crate) fn get_timestamp(&self) -> Result<WallTime> {
-        if self.get_doubt_ms() == 0 || self.is_doubt_indefinite {
+        if !self.is_time_unconfirmed && (self.get_doubt_ms() == 0 || self.is_doubt_indefinite) {
             Ok(self.now)
         } else {
             Err(Failure::DoubtfulTime)

@@ -43,6 +43,8 @@ struct BlockedRequest {
     due_at: Instant,
     /// See [`encode_group`].
     group: Option<Vec<u8>>,
+    /// The request is an `XREADGROUP`, also inside another command.
+    is_group_read: bool,
 }
 
 /// What a request waits for in a key.
@@ -155,7 +157,21 @@ impl BlockedRequests {
             (request.header.ready_at, deadline.min(request.held_since + RECHECK_INTERVAL));
         self.by_due_time.insert((due_at, order));
         let group = request.visit_request(|request| encode_group(&request.commands[0]));
-        self.requests.insert(order, BlockedRequest { request, deadline, checked_at, due_at, group });
+        let is_group_read = request.visit_request(|request| {
+            request.commands[0].get_blocking_condition().is_some_and(|each| each.group_member.is_some())
+        });
+        self.requests
+            .insert(order, BlockedRequest { request, deadline, checked_at, due_at, group, is_group_read });
+    }
+
+    /// Returns whether one of `commands` may wake an `XREADGROUP` of `slot`, which stores the time of its delivery.
+    #[inline]
+    pub(crate) fn may_wake_group_read(&self, slot: Slot, commands: &[Command<'_>]) -> bool {
+        self.slots.get(&slot).is_some_and(|BlockedSlot { by_key: [_, _, streams], .. }| {
+            let writes = commands.iter().filter(|command| !streams.is_empty() && command.may_unblock());
+            let orders = writes.flat_map(|command| command.get_keys()).filter_map(|key| streams.get(key));
+            orders.flatten().any(|order| self.requests[order].is_group_read)
+        })
     }
 
     /// Cancels the attempts of the ready requests that would block like `request`, which has just done so.

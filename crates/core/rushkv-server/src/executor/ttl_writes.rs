@@ -11,19 +11,22 @@ use crate::executor::request::{Request, RequestHeader};
 use crate::executor::waiting::Wait;
 
 impl Server {
-    /// Returns the reason to wait if `request` may start a TTL, and the backups have not confirmed the time since its arrival.
+    /// Returns the reason to wait if `request` may start a TTL or a delivery, and the backups have not confirmed the time since its
+    /// arrival. A woken request must not wait itself, because all writes of its slot would queue behind each such round trip.
     #[inline]
     pub(crate) fn check_ttl_origin(
         &mut self,
         Request { header, commands, .. }: &Request<'_>,
     ) -> Option<Wait> {
-        if !commands.iter().any(|command| command.is_write() && command.may_start_ttl()) {
+        if !commands.iter().any(|command| command.is_write() && command.may_start_ttl())
+            && !self.waiting.blocked.may_wake_group_read(header.slot, commands)
+        {
             return None;
         }
         self.await_round_trip(header)
     }
 
-    /// Returns the reason to wait for a write whose execution has met a future deadline while the time was unconfirmed.
+    /// Returns the reason to wait for a write whose execution has met a future deadline, or needed a timestamp, while the time was unconfirmed.
     pub(crate) fn confirm_time(&mut self, host: &mut dyn Host, header: &RequestHeader) -> Option<Wait> {
         host.count_event("server_deadline_awaits_round_trip");
         Some(self.await_round_trip(header).expect("a required follower has not answered"))

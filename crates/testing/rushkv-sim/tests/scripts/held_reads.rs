@@ -56,6 +56,37 @@ fn write_uses_no_key_that_has_expired_during_a_stop_of_both_clocks() {
 }
 
 #[test]
+fn delivery_right_after_a_stop_of_both_clocks_is_not_dated_early() {
+    for is_blocked in [false, true] {
+        run_script(|script| {
+            let [primary, first, second] = script.get_members();
+            let [session, consumer] = [(); 2].map(|()| script.open_session(primary));
+            assert_eq!(script.execute_in_session(session, "XGROUP CREATE {held} group 0 MKSTREAM"), "OK");
+            let (add, read) =
+                ("XADD {held} 1-1 f v", "XREADGROUP GROUP group first BLOCK 0 STREAMS {held} >");
+            script
+                .send_lines(if is_blocked { consumer } else { session }, if is_blocked { read } else { add });
+            script.run_for(100);
+            script.inject_fault(&MANAGERS, FaultKind::Freeze, 6_000);
+            script.impair_link(&[first, second], &[primary], LinkEffect::Hold, 5_005);
+            script.inject_fault(&[primary], FaultKind::Suspend, 5_000);
+            script.run_for(100);
+            script.simulation.world.clocks[primary].wall_offset_ms -= 5_000;
+            script
+                .send_lines(if is_blocked { session } else { consumer }, if is_blocked { add } else { read });
+            script.run_for(7_000);
+            assert_eq!(script.read_session_text(session), "1-1");
+            assert!(script.read_session_text(consumer).contains("1-1"));
+            let claimant = script.open_session(script.get_primary());
+            let claim = "XCLAIM {held} group second 4000 1-1 JUSTID";
+            assert!(!script.execute_in_session(claimant, claim).contains("1-1"), "is_blocked={is_blocked}");
+            script.run_for(5_000);
+            assert!(script.execute_in_session(claimant, claim).contains("1-1"));
+        });
+    }
+}
+
+#[test]
 fn blocked_move_uses_no_destination_that_has_expired_during_a_stop_of_both_clocks() {
     run_script(|script| {
         let [primary, first, second] = script.get_members();

@@ -5,7 +5,7 @@ use rushkv_sim::driver::{Endpoint, LinkEffect, MICROSECOND};
 use rushkv_sim::plan::{FaultKind, Plan};
 use rushkv_types::driver::ConnectionId;
 
-use crate::harness::{CRASH, Script, run_script};
+use crate::harness::{CRASH, MANAGERS, Script, run_script};
 
 fn add_server(plan: &mut Plan) {
     plan.topology.server_count = 4;
@@ -211,6 +211,28 @@ fn uncertain_native_write_does_not_take_effect_after_a_write_of_another_client()
         script.run_for(3_000);
         assert_eq!(script.execute_in_session(session, "GET {s}:a"), "new");
     }
+}
+
+#[test]
+#[should_panic(expected = "the uncertain write has overwritten a later one")]
+fn known_issue_stop_of_both_clocks_extends_the_deadline_of_an_uncertain_write() {
+    let (mut script, session) = start_native_cluster(1);
+    let (auditor, [primary, first, second]) = (script.get_auditor(), script.get_members());
+    script.impair_link(&[auditor], &[primary], LinkEffect::Hold, 15_110);
+    let write = script.submit_command("SET {s}:a uncertain");
+    script.run_for(10_000);
+    // An idle primary asks its backups before a write, which would show the stop.
+    assert_eq!(script.execute_in_session(session, "SET other 1"), "OK");
+    script.inject_fault(&MANAGERS, FaultKind::Freeze, 7_000);
+    script.impair_link(&[first, second], &[primary], LinkEffect::Drop, 5_120);
+    script.inject_fault(&[primary], FaultKind::Suspend, 5_100);
+    script.simulation.world.clocks[primary].wall_offset_ms -= 5_100;
+    script.run_for(5_101);
+    assert_eq!(script.simulation.clients.get_outcome(write), Some(&Outcome::Uncertain));
+    assert_eq!(script.execute_in_session(session, "SET {s}:a new"), "OK");
+    script.run_for(3_000);
+    let value = script.execute_in_session(session, "GET {s}:a");
+    assert_eq!(value, "new", "the uncertain write has overwritten a later one");
 }
 
 #[test]
