@@ -208,6 +208,7 @@ impl Node for Manager {
         let mut effects = Effects::default();
         self.consensus.run_timers(host, self.reach.measure_reach(now), now);
         if let Some(leader) = &mut self.leader {
+            self.probe.request_hellos(host, &self.consensus, now);
             for message in self.probe.take_ready_requests(&self.consensus, leader, now) {
                 leader.handle_message(host, &mut self.consensus, message, now);
             }

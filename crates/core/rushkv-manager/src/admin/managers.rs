@@ -2,11 +2,12 @@
 //!
 //! A hello stays valid for 500 ms, which is longer than a script needs to stop one manager and ask whether it may stop
 //! the next. These requests therefore wait until every manager has answered after their arrival, or its hello expires.
+//! Each answer must also follow a frame from every manager that it lists as linked.
 //! They wait likewise for a heartbeat and a link check of every server, and for every manager's disk to sync a new entry.
 
 use rushkv_types::control::{ManagerRequest, ToManager};
 use rushkv_types::driver::Host;
-use rushkv_types::{FeatureVersion, Instant};
+use rushkv_types::{Duration, FeatureVersion, Instant};
 
 use super::{AdminReply, AdminRequest, ManagerStatus, parse_request};
 use crate::consensus::Consensus;
@@ -16,6 +17,8 @@ use crate::state::{ClusterState, ManagerChange, iter_voters};
 
 /// Further requests are dropped, and retransmitted by their servers.
 const MAX_HELD_REQUEST_COUNT: usize = 16;
+/// The first hellos of two followers cross, so only later ones show the link between them.
+const HELLO_REQUEST_INTERVAL: Duration = Duration::from_millis(20);
 /// The smallest group that tolerates a failure.
 const MIN_VOTER_COUNT: u32 = 3;
 
@@ -33,6 +36,7 @@ struct HeldRequest {
 pub struct ManagerProbe {
     /// Oldest first.
     requests: Vec<HeldRequest>,
+    next_hello_request_at: Instant,
 }
 
 impl ManagerProbe {
@@ -62,9 +66,19 @@ impl ManagerProbe {
                 link_check_id,
                 message,
             });
-            consensus.request_hellos(host);
+            self.next_hello_request_at = now;
         }
         None
+    }
+
+    /// Asks the managers for hellos while a request waits for them.
+    pub fn request_hellos(&mut self, host: &mut dyn Host, consensus: &Consensus, now: Instant) {
+        if now >= self.next_hello_request_at
+            && self.requests.last().is_some_and(|request| consensus.has_hello_before(request.arrived_at, now))
+        {
+            self.next_hello_request_at = now + HELLO_REQUEST_INTERVAL;
+            consensus.request_hellos(host);
+        }
     }
 
     /// Returns the requests that every running node has answered.

@@ -13,7 +13,7 @@ use rushkv_types::{Address, ClusterId, ClusterMap, Duration, Instant, Member};
 use super::peers::Announcement;
 use super::raft::{Image, LogPoint};
 use super::verification::{Answer, Verification};
-use super::wire::{Body, Envelope, Hello};
+use super::wire::{Body, Envelope, Hello, LinkSilence};
 use super::{Consensus, QUARANTINE_TICKS, build_empty_image, get_tick};
 use crate::admin::{AdminReply, ManagerStatus};
 use crate::follower_checks::FollowerLinks;
@@ -207,12 +207,12 @@ impl Consensus {
         }
     }
 
-    /// Returns whether a member's latest hello is still valid, but may have been sent before `time`.
+    /// Returns whether a member's latest hello is still valid, but it or its evidence of a link may precede `time`.
     pub fn has_hello_before(&self, time: Instant, now: Instant) -> bool {
         let members = self.get_state().managers.values();
         let mut announcements =
             members.filter_map(|record| self.peers.find_announcement(&record.address, now));
-        announcements.any(|peer| peer.not_before < time)
+        announcements.any(|peer| peer.not_before < time + peer.hello.get_link_silence())
     }
 
     /// Forwards a server's frame if the server may not know the leader's address: that joined later, or the server is not
@@ -316,6 +316,7 @@ impl Consensus {
         self.next_hello_at = now + get_tick(&self.settings) * if is_awaited { 1 } else { IDLE_HELLO_TICKS };
         let mut extensions = self.announce_history(self.get_own_versions().build_extensions());
         self.raft.log.get_leaving_member().inspect(|id| extensions.set(&LeavingManager(*id)));
+        extensions.set(&LinkSilence(self.peers.measure_link_silence(now)));
         let hello = Hello {
             term: self.durable_term,
             last_entry: self.get_last_entry(),

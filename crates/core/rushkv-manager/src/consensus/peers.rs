@@ -126,6 +126,12 @@ impl Peers {
         self.iter_announcements(now).find(|(candidate, _)| *candidate == address).map(|(_, found)| found)
     }
 
+    /// Returns the longest time since a frame from a manager of [`Self::iter_announcements`].
+    pub fn measure_link_silence(&self, now: Instant) -> Duration {
+        let silences = self.iter_announcements(now).map(|(address, _)| now - self.peers[address].heard_at);
+        silences.max().unwrap_or_default()
+    }
+
     /// Forgets silent peers, and returns the addresses of the rest.
     pub fn list_recent_addresses(&mut self, now: Instant) -> Vec<Address> {
         self.peers.retain(|_, peer| now - peer.heard_at < PEER_RETENTION);

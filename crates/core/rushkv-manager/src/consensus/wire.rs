@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use rushkv_types::extension::Extensions;
+use rushkv_types::extension::{Extension, Extensions};
 use rushkv_types::frame::FrameError;
 use rushkv_types::{Address, Duration, Instant, NodeVersions};
 use serde::{Deserialize, Serialize};
@@ -54,7 +54,10 @@ impl Body {
     /// Validates the extensions of a received body, and turns an extended snapshot into [`Self::Raft`].
     pub fn resolve_extensions(self) -> Result<Self, FrameError> {
         match self {
-            Self::Hello(ref hello) => NodeVersions::read_from(&hello.extensions).map(|_| self),
+            Self::Hello(ref hello) => {
+                hello.extensions.get::<LinkSilence>()?;
+                NodeVersions::read_from(&hello.extensions).map(|_| self)
+            }
             Self::ExtendedSnapshot(mut message, extensions) => {
                 let Content::Snapshot { state, .. } = &mut message.content else {
                     return Err(FrameError::InvalidValue);
@@ -95,7 +98,24 @@ pub struct Hello {
     pub extensions: Extensions,
 }
 
+/// The extension of a hello with the longest time since a frame from one of [`Hello::linked_managers`].
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct LinkSilence(pub Duration);
+
+impl Extension for LinkSilence {
+    const TAG: &'static str = "manager-link-silence";
+}
+
 impl Hello {
+    /// Returns the sender's [`LinkSilence`], which is zero for releases before 0.5.0.
+    pub fn get_link_silence(&self) -> Duration {
+        self.extensions
+            .get::<LinkSilence>()
+            .expect("extensions are validated on receipt")
+            .unwrap_or_default()
+            .0
+    }
+
     /// Returns the sender's feature versions.
     pub fn get_versions(&self) -> NodeVersions {
         NodeVersions::read_from(&self.extensions).expect("extensions are validated on receipt")

@@ -141,14 +141,19 @@ fn find_manager_roles(script: &mut Script) -> (Vec<Endpoint>, Vec<Endpoint>) {
 }
 
 #[test]
-#[should_panic(expected = "the status misses the failed link")]
-fn known_issue_cluster_is_healthy_just_after_a_link_between_followers_fails() {
-    run_script(|script| {
-        let (_, followers) = find_manager_roles(script);
-        script.cut_link(&[followers[0]], &[followers[1]], 6_000);
-        script.run_for(50);
-        assert!(!fetch_status(script).healthy, "the status misses the failed link");
-    });
+fn cluster_is_not_healthy_just_after_a_link_between_followers_fails() {
+    for (delay_ms, is_one_way) in [(1, false), (50, false), (1, true)] {
+        run_script(|script| {
+            let (_, followers) = find_manager_roles(script);
+            if is_one_way {
+                script.impair_link(&[followers[0]], &[followers[1]], LinkEffect::Hold, 6_000);
+            } else {
+                script.cut_link(&[followers[0]], &[followers[1]], 6_000);
+            }
+            script.run_for(delay_ms);
+            assert!(!fetch_status(script).healthy, "the status misses the failed link");
+        });
+    }
 }
 
 #[test]
