@@ -1,9 +1,12 @@
-# Three of 100,000 fresh seeds fail
+# Three of 100,000 fresh seeds failed
 
-**Found by** the swarms of commit 2b55a581, from seed 270310000 on: 80,000 of `swarm`, 15,000 of `outage-swarm`, 3,000 of `standby-swarm` and 2,000 of `delay-swarm`. None lost a write or gave a wrong answer. All three are open.
+**Found by** the swarms of commit 2b55a581, from seed 270310000 on: 80,000 of `swarm`, 15,000 of `outage-swarm`, 3,000 of `standby-swarm` and 2,000 of `delay-swarm`. None lost a write or gave a wrong answer.
+In all three, the product did what its manual says, and the simulated operator or an oracle was wrong.
 
-| Seed | Violation | What is known | Test |
+| Seed | Violation | Cause | Fix |
 |---|---|---|---|
-| 270330072 | `admin init` times out | All managers restart during the initialization, and all servers are stopped for a removal. The partition is created, but the command gets no reply. e7a13d44 fails too | `known_issue_init_times_out_after_the_removal_of_all_servers` |
-| 270332038 | Two members stay on one host for 176 s | It needs a cut from the managers, a restart of all servers, a damaged table and a rollback of the managers. e7a13d44 fails too | `known_issue_two_members_stay_on_one_host` |
-| 270340132 | The restore of the archive's end is refused | Surges and a store that fails 30% of its requests cause gaps, and the new generation has no snapshot yet. The refusal looks right, and the oracle too early, but that is only from reading. e7a13d44 passes this seed | None |
+| 270330072 | `admin init` times out | All managers restart with the placement in their logs, and all servers return empty. The managers must then wait for a rebuild. The operator decided against one before the election had committed the placement | It decides again if `admin init` fails, the map had no partitions, and half of the servers cannot report. `removal_during_init.json` failed for 6 of 16 latency seeds |
+| 270332038 | Two members stay on one host for 176 s | The only server of the third host has a damaged table, and a forced recovery has ignored it. The managers keep its data, and the status says so. The operator followed that advice only in an unhealthy cluster | It also does while members share a host, under the same conditions. `members_stay_on_one_host.json` failed for its first seed |
+| 270340132 | The restore of the archive's end is refused | A write committed while the oracle waited for the earlier ones. After a gap, its log object was uploaded before the snapshot of its generation, so the refusal was right | Within the same deadline, the oracle waits while the restore is refused and no chain has the latest write. A refusal beside a complete chain still fails at once |
+
+**Wrong guess:** the rollback of the managers in the second seed looked like its cause.

@@ -287,7 +287,10 @@ impl Simulation {
             let list_writes = |simulation: &Self| {
                 simulation.list_committed_writes(partition).expect("the reference is valid")
             };
-            let last_version = list_writes(self).last().map_or(Version::NONE, |write| write.version);
+            let get_last_version = |simulation: &Self| {
+                list_writes(simulation).last().map_or(Version::NONE, |write| write.version)
+            };
+            let last_version = get_last_version(self);
             let ranges = loop {
                 let (progress, listing) =
                     self.read_archive(partition).map_err(|error| create_violation(error.to_string()))?;
@@ -298,17 +301,23 @@ impl Simulation {
                         "a server has deleted the page of a listed snapshot".to_owned(),
                     ));
                 }
-                let is_complete = |chain: rushkv_archive::Chain| {
-                    let cursor = chain.get_cursor();
-                    cursor.entry.version >= last_version
-                        && cursor.recovery_epoch == self.oracles.get_recovery_epoch(partition)
+                let has_version = |version| {
+                    listing.iter_chains(&progress).map(|chain| chain.get_cursor()).any(|cursor| {
+                        cursor.entry.version >= version
+                            && cursor.recovery_epoch == self.oracles.get_recovery_epoch(partition)
+                    })
                 };
-                if listing.iter_chains(&progress).any(is_complete) {
-                    break listing.list_ranges(&progress);
+                // A write that commits during this wait can be uploaded before the snapshot that precedes it. The restore of the
+                // end must be refused until a chain has that write.
+                if has_version(last_version) {
+                    if listing.plan_restore(&progress, None).is_ok() || has_version(get_last_version(self)) {
+                        break listing.list_ranges(&progress);
+                    }
+                    self.world.count_probe("sim_archive_end_awaits_snapshot", 0, self.world.now);
                 }
                 if self.world.now > deadline {
                     return Err(create_violation(format!(
-                        "no snapshot and log reach version {last_version}"
+                        "no snapshot and log reach version {last_version} and the later uploaded writes"
                     )));
                 }
                 self.run_until(self.world.now + 100 * MILLISECOND)?;

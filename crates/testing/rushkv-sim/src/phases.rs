@@ -87,16 +87,7 @@ impl Simulation {
         self.run_until(end_time)?;
         self.injector.end_fault_phase(&mut self.world);
         if !is_created {
-            // Managers that have not started yet show no need for a rebuild, and neither does an old disk before its server runs.
-            self.wait_until(self.world.now + SERVICE_DEADLINE, |simulation| {
-                let Self { cluster, injector, .. } = &*simulation;
-                let is_decided =
-                    |machine| !injector.has_old_disk(machine) || cluster.get_replicator(machine).is_some();
-                cluster.get_managers().any(|machine| cluster.get_manager(machine).is_some())
-                    && cluster.get_servers().all(is_decided)
-            })?;
-            self.rebuild_unverifiable_managers()?;
-            self.create_cluster(plan, machine_count)?;
+            self.finish_interrupted_init(plan, machine_count)?;
         }
         if !plan.outages.is_empty() {
             let (injector, mut scope) = self.get_injector();
@@ -162,6 +153,31 @@ impl Simulation {
         })
     }
 
+    /// Like [`Self::create_cluster`], but rebuilds the managers if the faults have left them too few servers as witnesses.
+    fn finish_interrupted_init(&mut self, plan: &Plan, machine_count: usize) -> Result<(), Violation> {
+        // Managers that have not started yet show no need for a rebuild, and neither does an old disk before its server runs.
+        self.wait_until(self.world.now + SERVICE_DEADLINE, |simulation| {
+            let Self { cluster, injector, .. } = &*simulation;
+            let is_decided =
+                |machine| !injector.has_old_disk(machine) || cluster.get_replicator(machine).is_some();
+            cluster.get_managers().any(|machine| cluster.get_manager(machine).is_some())
+                && cluster.get_servers().all(is_decided)
+        })?;
+        self.rebuild_unverifiable_managers()?;
+        let was_unplaced = self.cluster.map.partitions.is_empty();
+        let Err(violation) = self.create_cluster(plan, machine_count) else { return Ok(()) };
+        // Nor does a placement that is in the managers' logs, but commits only after their election.
+        let (injector, scope) = self.get_injector();
+        if violation.kind != ViolationKind::Availability
+            || !was_unplaced
+            || !injector.lacks_reporting_servers(&scope)
+        {
+            return Err(violation);
+        }
+        self.rebuild_unverifiable_managers()?;
+        self.create_cluster(plan, machine_count)
+    }
+
     /// Repeats `admin init` until it succeeds. At `deadline`, the inner error describes the last result.
     fn repeat_init(
         &mut self,
@@ -209,6 +225,8 @@ impl Simulation {
             && self.world.now < deadline
         {
             self.end_forgotten_drain()?;
+            // The only server of a host may be a damaged one that the managers keep, which leaves the cluster healthy.
+            self.discard_quarantined_replicas()?;
         }
         let Some(partition) = late_partition else { return Ok(()) };
         let message = format!("two members stay on one host, although there are {host_count} hosts");

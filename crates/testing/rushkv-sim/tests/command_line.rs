@@ -93,18 +93,6 @@ fn run_known_issue(name: &str, seed_count: usize) {
 }
 
 #[test]
-#[should_panic(expected = "admin init did not finish")]
-fn known_issue_init_times_out_after_the_removal_of_all_servers() {
-    run_known_issue("removal_during_init", 20);
-}
-
-#[test]
-#[should_panic(expected = "two members stay on one host")]
-fn known_issue_two_members_stay_on_one_host() {
-    run_known_issue("members_stay_on_one_host", 60);
-}
-
-#[test]
 #[should_panic(expected = "no write and read completed within 10 s")]
 fn known_issue_primary_with_a_delay_below_the_timeout_keeps_its_role() {
     run_known_issue("primary_with_a_delay_below_the_timeout", 200);
