@@ -66,4 +66,8 @@ A primary keeps the entries for a learner in memory. Pacing delays a write by at
 ## Attempt to refute
 
 A reviewer (a model) refuted no argument, by reading. It found the one on a member's restart without managers too broad for a single graceful restart: the member could tell its primary before its exit that it will never take over,
-and any recovery from two logs then includes a member that has all writes. That was not built.
+and any recovery from two logs then includes a member that has all writes.
+
+A second model refuted that. After the announcement of B, the primary commits on itself and C alone, while the managers still list three members. If B restarts, and C returns with an old disk, their two logs recover the partition
+without those writes, although only one disk is old. So B would also have to store that it is no witness, which releases without that record ignore, and the commit rule would need a second kind of member. That is neither small
+nor provable in passing, and was not built.

@@ -10,4 +10,4 @@
   waited for the cache with the ticket of a write, which only the end of that check wakes.
 - **Tests:** `standby_that_loses_all_data_serves_no_client_and_is_seeded_again`, `standby_that_is_recovered_from_before_a_switchover_serves_no_client`. The simulator's standby scenario runs the reports, but no forced recovery.
 - **Cost:** one command of the managers per server and change of roles. A partition that loses its data within a report of its activation stays inactive until `standby promote`.
-- **Open:** the report needs feature version 2. [Attachments and switchovers now wait for it](0.5.0-switchover-precedes-the-report-of-its-seal.md), but promotions do not.
+- **Open:** the report needs feature version 2. [Attachments, switchovers and supersessions now wait for it](0.5.0-switchover-precedes-the-report-of-its-seal.md), unless the managers are down.

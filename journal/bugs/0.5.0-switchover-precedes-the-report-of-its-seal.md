@@ -9,5 +9,9 @@
   `attachment_ends_only_once_the_managers_know_that_the_standby_is_inactive`, `switchover_starts_only_once_the_managers_know_that_the_source_is_active` and `switchover_that_cannot_end_is_cancelled` test the agent.
 - **Cost:** a partition's pause gains a heartbeat, a commit of the managers and up to one round trip of the agent. On loopback and a busy machine, the median of 18 switchovers rose from 64 to 94 ms (measured, three alternating runs).
   The pause at a round trip of 80 ms was not measured again.
-- **Open:** an agent of 0.4.0 does not wait, and there is no list before feature version 2. Neither does a promotion wait, because the former cluster's managers may be what has failed:
-  `known_issue_supersession_ends_before_the_managers_know_of_it`.
+- **Promotions** at first did not wait, because the former cluster's managers may be what has failed. The exemption for lost managers removed that reason, so `standby promote` now reports the stop of the former side only once
+  its managers know of it. The activation itself does not wait. `supersession_ends_only_once_the_managers_know_of_it` failed without that.
+- **Open:** an agent of 0.4.0 does not wait, and there is no list before feature version 2. Nothing can record a change while the managers are down: `known_issue_forced_recovery_activates_a_partition_that_has_stopped_without_managers`.
+  In the other direction, the entry of a partition that is promoted without managers is outdated, and a forced recovery before their return deactivates it. Its data stays, and `standby promote` activates it again. A generation
+  in each entry would tell a later activation from an earlier one, but it multiplies the size of the list, and was not built:
+  `known_issue_forced_recovery_stops_a_partition_that_was_promoted_without_managers`.

@@ -7,7 +7,7 @@ use rushkv_resp::{Reply, encode_request, parse_reply};
 use rushkv_types::retention::LogCursor;
 use rushkv_types::standby::{
     PayloadRange, ReplicaPosition, Role, TransferData, TransferPayload, TransferReply, TransferRequest,
-    UploadId, decode_extended, encode_extended, encode_message, encode_status_request,
+    TransferStatus, UploadId, decode_extended, encode_extended, encode_message, encode_status_request,
 };
 use rushkv_types::{Duration, Instant, PartitionId, Slot, Version, get_slot_range};
 use xxhash_rust::xxh3::xxh3_64;
@@ -403,9 +403,17 @@ impl Agent {
     /// Returns the side whose status must be read before any step.
     fn find_outdated_side(&self, task: &Task) -> Option<Side> {
         let is_outdated = |&side: &Side| {
-            // Until the managers know of the attachment, a forced recovery would make the standby active.
-            let is_attaching = matches!(self.goal, Goal::Attach { side: standby, .. } if standby == side);
-            task.pair.get_status(side).is_none_or(|status| is_attaching && status.details.is_map_outdated)
+            // Until the managers know of an attachment or a supersession, a forced recovery would make that side active.
+            let needs_report = |status: &TransferStatus| match self.goal {
+                Goal::Attach { side: standby, .. } => standby == side,
+                Goal::Supersede(_) => {
+                    status.record.as_ref().is_some_and(|each| each.role == Role::Superseded)
+                }
+                _ => false,
+            };
+            task.pair
+                .get_status(side)
+                .is_none_or(|status| status.details.is_map_outdated && needs_report(status))
                 || self.goal == Goal::Replicate
                     && task.last_step_at - task.status_times[side as usize] >= STATUS_LIFETIME
         };

@@ -333,8 +333,7 @@ fn attachment_ends_only_once_the_managers_know_that_the_standby_is_inactive() {
 }
 
 #[test]
-#[should_panic(expected = "a forced recovery could activate the former side")]
-fn known_issue_supersession_ends_before_the_managers_know_of_it() {
+fn supersession_ends_only_once_the_managers_know_of_it() {
     let mut model = Model::new();
     model.run_goal([EAST, WEST], PROMOTE).unwrap();
     model.0[EAST].outdated_reply_count = 100;

@@ -55,7 +55,7 @@ impl Server {
         // No step waits in the other roles, whose frequent calls thus need not decode the list.
         let is_inactive = match record.role {
             Role::Active(_) => false,
-            Role::Sealed | Role::Empty => true,
+            Role::Sealed | Role::Empty | Role::Superseded => true,
             _ => return false,
         };
         self.may_report_activity()

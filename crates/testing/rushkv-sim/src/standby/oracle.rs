@@ -75,6 +75,8 @@ struct SideRecord {
     /// At the position of the other side.
     source: Mirror,
     record: Option<ControlRecord>,
+    /// The version of the entry that has last changed `record`.
+    record_version: u64,
     /// Whether a node's map has listed the partition as inactive, or its primary has lost the managers, since the record is sealed.
     has_recorded_seal: bool,
 }
@@ -123,7 +125,7 @@ impl StandbyOracle {
                 sides[index].has_recorded_seal = seal.is_some()
                     && (sides[index].has_recorded_seal
                         || is_listed_as_inactive(clusters[index], partition)
-                        || has_lost_managers(clusters[index], partition));
+                        || has_lost_managers(clusters[index], partition, sides[index].record_version));
                 if has_switched && !sides[index].has_recorded_seal {
                     let message = format!("the map of the sealed side {index} has not listed it as inactive");
                     return Err(create_violation(ViolationKind::State, message));
@@ -149,13 +151,19 @@ fn is_listed_as_inactive(Simulation { cluster, .. }: &Simulation, partition: Par
     managers.chain(servers).any(|map| InactivePartitions::read_from(map).0.contains(&partition))
 }
 
-/// Returns whether a primary of `partition` has lost its managers.
-fn has_lost_managers(Simulation { cluster, .. }: &Simulation, partition: PartitionId) -> bool {
+/// Returns whether a primary of `partition` that has committed `seal_version` has lost its managers. One that was replaced before
+/// the seal cannot report it to an agent.
+fn has_lost_managers(
+    Simulation { cluster, .. }: &Simulation,
+    partition: PartitionId,
+    seal_version: u64,
+) -> bool {
     cluster.get_servers().filter_map(|machine| cluster.get_replicator(machine)).any(|replicator| {
         replicator.has_lost_managers()
-            && replicator
-                .inspect_replica(partition)
-                .is_some_and(|status| status.role == rushkv_replication::ReplicaRole::Primary)
+            && replicator.inspect_replica(partition).is_some_and(|status| {
+                status.role == rushkv_replication::ReplicaRole::Primary
+                    && status.commit_version.0 >= seal_version
+            })
     })
 }
 
@@ -183,7 +191,9 @@ fn check_side(sides: &mut [SideRecord; 2], index: usize, logs: [&[Vec<u8>]; 2]) 
         }
         side.own.apply_entries(&log[..entry_count]);
         let Contents { record, mutations, .. } = side.own.read_contents();
-        side.record = record;
+        if side.record != record {
+            (side.record, side.record_version) = (record, entry_count as u64);
+        }
         let Some(position) = side.record.as_ref().and_then(|record| record.role.get_position()) else {
             continue;
         };

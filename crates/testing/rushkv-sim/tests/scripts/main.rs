@@ -21,6 +21,7 @@ mod forwarding;
 mod harness;
 mod held_reads;
 mod histories;
+mod inactive_partitions;
 mod isolation;
 mod known_issues;
 mod large_writes;
