@@ -11,4 +11,4 @@
 | Up to 14% of the writes after `CONFIG SET notify-keyspace-events` at the proxy had no event | It replied before the hubs had sent the flags | It waits for their acknowledgments, for at most 1 s | `config_set_at_the_proxy_waits_for_the_primaries` |
 
 - **Cost:** scripts with computed command names no longer run concurrently across the slots of one connection. A transaction that publishes across slots runs alone, in two rounds. A new hub first needs one more connection.
-- **Remaining:** if that probe takes over 500 ms, the hub starts at the standby as before. The search of a source does not find `redis['call']`. `CONFIG SET` at a server still replies at once.
+- **Remaining:** if that probe takes over 500 ms, the hub starts at the standby as before. The search of a source does not find `redis['call']`.

@@ -23,8 +23,10 @@ class LateWriteTest(unittest.TestCase):
         )
         wait_until(lambda: self.proxied.execute_command("SET", "key", "initial") == b"OK", "the first write")
 
-    def check_writes_that_wait_for_memory(self, commands: list[tuple[str, str, str]]) -> None:
-        """Sends `commands` while slow uploads hold the client buffers, and closes their connection."""
+    def check_writes_that_wait_for_memory(
+        self, commands: list[tuple[str, str, str]], step_count: int = 12
+    ) -> None:
+        """Sends `commands` at the fourth step of the slow uploads that hold the client buffers, and closes after the last."""
         with contextlib.ExitStack() as stack:
             uploads = [
                 stack.enter_context(contextlib.closing(Connection(self.primary_address))) for _ in range(12)
@@ -32,7 +34,7 @@ class LateWriteTest(unittest.TestCase):
             for upload in uploads:
                 upload.socket.sendall(b"*3\r\n$3\r\nSET\r\n$6\r\nupload\r\n$8000000\r\n")
             earlier = Connection(self.primary_address)
-            for step in range(12):
+            for step in range(step_count):
                 if step == 3:
                     earlier.send_commands(commands)
                 # An upload that does not advance would be closed.
@@ -50,6 +52,9 @@ class LateWriteTest(unittest.TestCase):
 
     def test_write_that_has_waited_for_memory_does_not_start_after_its_client_has_closed(self) -> None:
         self.check_writes_that_wait_for_memory([("SET", "key", "o" * 2_000_000)])
+
+    def test_write_that_has_waited_briefly_for_memory_does_not_follow_a_later_one(self) -> None:
+        self.check_writes_that_wait_for_memory([("SET", "key", "o" * 2_000_000)], step_count=4)
 
     @known_issue("the closed client has overwritten a later write", depends_on_race=True)
     def test_pipeline_that_has_waited_for_memory_does_not_start_after_its_client_has_closed(self) -> None:

@@ -72,7 +72,6 @@ class FeatureVersionTest(unittest.TestCase):
         run_standby(CURRENT, active, standby, "promote --accept-data-loss")
         self.assertEqual(count_copies(self.connect_proxy(standby)), 1, "the item is hidden")
 
-    @known_issue("0 != 1 : the item is lost")
     def test_pop_that_has_blocked_before_the_finalization_writes_a_receipt(self) -> None:
         cluster = self.start_previous_cluster()
         upgrade_cluster(cluster)

@@ -95,7 +95,7 @@ pub enum LinkUpdate<'a> {
         /// The answers to the request's queries.
         answers: Vec<(u64, Answer)>,
     },
-    /// The server leads these partitions as a standby, so they release no messages. The hub closes their subscribers.
+    /// The server leads these partitions as a standby, or will not release some of their messages. The hub closes their subscribers.
     InactivePartitions(BTreeSet<PartitionId>),
 }
 

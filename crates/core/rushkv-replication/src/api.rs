@@ -121,7 +121,12 @@ pub enum Notification {
         version: Version,
     },
     /// A promoted partition has another primary. See [`crate::Replicator::get_write_outcome`].
-    Demoted(PartitionId),
+    Demoted {
+        /// The partition.
+        partition: PartitionId,
+        /// Whether this server had begun to hand it over, for any reason.
+        is_planned: bool,
+    },
     /// The partition's route, its capacity for writes or the outcome of an earlier write may have changed.
     RouteChanged(PartitionId),
     /// The map changed.

@@ -385,7 +385,9 @@ impl Server {
                 self.store.demote_partition(partition);
                 self.waiting.wake_partition(partition);
             }
-            Notification::Demoted(partition) => self.handle_demotion(host, partition),
+            Notification::Demoted { partition, is_planned } => {
+                self.handle_demotion(host, partition, is_planned)
+            }
             Notification::RouteChanged(partition) => {
                 self.waiting.wake_partition(partition);
                 self.delete_expired_keys(partition);
@@ -411,7 +413,10 @@ impl Server {
         }
     }
 
-    fn handle_demotion(&mut self, host: &mut dyn Host, partition: PartitionId) {
+    fn handle_demotion(&mut self, host: &mut dyn Host, partition: PartitionId, is_planned: bool) {
+        if is_planned {
+            self.abandon_publications(host, partition);
+        }
         self.recall_demoted_reads(host, partition);
         self.departures.partitions.insert(partition);
         self.forwarding.demotion_count += 1;
@@ -503,7 +508,7 @@ impl Server {
             }
             Phase::Lingering(end) if self.now < end && self.clients.get_connection_count() > 0 => return end,
             Phase::Lingering(_) => {
-                self.begin_draining();
+                self.begin_draining(host);
                 return self.now;
             }
             Phase::Draining(check_at) if self.now < check_at => return check_at,
@@ -564,6 +569,7 @@ impl Server {
     fn flush_clients(&mut self, host: &mut dyn Host) {
         self.clients.flush_connections(host, self.now, |id| self.waiting.wake_output_waiters(id, self.now));
         self.clients.admit_large_requests(host, self.now, self.waiting.has_memory_waiters());
+        self.superseded_writes.has_delayed_input = self.clients.memory.has_delayed_request();
         self.waiting.wake_memory_waiters(self.clients.memory.find_reply_limit(0));
     }
 

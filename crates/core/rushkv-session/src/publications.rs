@@ -3,9 +3,11 @@
 //! A script or a transaction may publish to a channel of another slot, and its server then relays the message. Requests of
 //! different slots run concurrently, so two with different routes to a channel must not be unanswered at the same time.
 
+use std::ops::Range;
+
 use rushkv_commands::Command;
-use rushkv_resp::encode_request;
 use rushkv_resp::limits::{MAX_REQUEST_BYTES, check_limit};
+use rushkv_resp::{encode_request, split_arguments};
 use rushkv_types::{Slot, compute_slot};
 
 use crate::{CommandResult, Session, Transaction, visit_commands};
@@ -39,21 +41,24 @@ fn iter_binding_keys<'a>(
     keys.chain(first_channel.map(|command| command.arguments[1]))
 }
 
-/// Returns the transaction in `frames` with each `PUBLISH` in the slot of the first key. One slot keeps the messages in order.
-pub(crate) fn bind_publications(frames: &[u8], watched_key: Option<&[u8]>) -> CommandResult<Vec<u8>> {
-    visit_commands(frames, |commands| {
-        let key = iter_binding_keys(commands, watched_key).next().unwrap_or_default();
-        let mut bound_frames = Vec::with_capacity(frames.len());
-        for command @ Command { arguments, .. } in commands {
-            if is_publish(command) {
-                encode_request(&mut bound_frames, &[b"RKV.PUBLISH", key, arguments[1], arguments[2]]);
-            } else {
-                encode_request(&mut bound_frames, arguments);
-            }
-            check_limit("transaction", bound_frames.len(), MAX_REQUEST_BYTES)?;
-        }
-        Ok(bound_frames)
-    })?
+/// Returns the transaction in `frames` with the `PUBLISH` at each of `publish_ranges` in the slot of `key`, or else of the first
+/// channel. One slot keeps the messages in order. The other commands are not parsed, because they can have millions of arguments.
+pub(crate) fn bind_publications<'a>(
+    frames: &'a [u8],
+    publish_ranges: &[Range<usize>],
+    mut key: Option<&'a [u8]>,
+) -> CommandResult<Vec<u8>> {
+    let (mut bound_frames, mut offset) = (Vec::with_capacity(frames.len()), 0);
+    for range in publish_ranges {
+        bound_frames.extend_from_slice(&frames[offset..range.start]);
+        let arguments = split_arguments(&frames[range.clone()]);
+        let key = *key.get_or_insert(arguments[1]);
+        encode_request(&mut bound_frames, &[b"RKV.PUBLISH", key, arguments[1], arguments[2]]);
+        offset = range.end;
+        check_limit("transaction", bound_frames.len() + frames.len() - offset, MAX_REQUEST_BYTES)?;
+    }
+    bound_frames.extend_from_slice(&frames[offset..]);
+    Ok(bound_frames)
 }
 
 /// Returns the route of the request that consists of `commands`, or `None` if it cannot publish to a classic channel.

@@ -2,6 +2,8 @@
 //!
 //! `WATCH` reads the versions of its keys, and `EXEC` carries them as conditions, so no write has to look for connections that watch it.
 
+use std::ops::Range;
+
 use rushkv_commands::{Command, CommandError, resolve_command};
 use rushkv_resp::limits::{MAX_REQUEST_BYTES, MAX_TRANSACTION_COMMANDS, check_limit};
 use rushkv_resp::native::Watches;
@@ -36,9 +38,10 @@ pub struct Transaction<WatchState> {
     /// The queued commands.
     frames: Vec<u8>,
     command_count: usize,
-    has_keys: bool,
-    /// Whether a queued command other than `PUBLISH` has keys.
-    has_data_keys: bool,
+    /// The first key of the queued commands other than `PUBLISH`.
+    first_data_key: Option<Box<[u8]>>,
+    /// The ranges of `frames` that hold a `PUBLISH`, until [`Self::bind_publications`].
+    publish_ranges: Vec<Range<usize>>,
     /// Whether a queued command [involves pub/sub](rushkv_commands::CommandSpec::involves_pubsub), and whether one is `PUBLISH`.
     pub(crate) may_publish: bool,
     has_publish: bool,
@@ -70,12 +73,12 @@ impl<WatchState: Default> Transaction<WatchState> {
 
     /// Returns whether a queued command has keys.
     pub fn has_keys(&self) -> bool {
-        self.has_keys
+        self.has_publish || self.first_data_key.is_some()
     }
 
     /// Returns whether only the channels of `PUBLISH` give the transaction a slot. A watch that it has lost can be in any other.
     pub fn is_bound_by_channels(&self) -> bool {
-        self.has_publish && !self.has_data_keys && !self.has_watches()
+        self.has_publish && self.first_data_key.is_none() && !self.has_watches()
     }
 
     /// Returns each watched key with its version.
@@ -94,7 +97,7 @@ impl<WatchState: Default> Transaction<WatchState> {
     }
 
     pub(crate) fn get_memory_bytes(&self) -> usize {
-        self.watches.capacity() + self.frames.capacity()
+        self.watches.capacity() + self.frames.capacity() + size_of_val(&*self.publish_ranges)
     }
 
     /// Makes `EXEC` fail unless `key`, which is one of an [`crate::Action::Watch`], is still at `version`.
@@ -129,20 +132,23 @@ impl<WatchState: Default> Transaction<WatchState> {
             check_command_count(self.command_count + 1, MAX_TRANSACTION_COMMANDS)?;
             self.command_count += 1;
             self.frames.extend_from_slice(frame);
-            self.has_keys = self.has_keys || !command.get_keys().is_empty();
             self.may_publish |= command.spec.involves_pubsub;
-            let is_publish = command.spec.name == "publish";
-            self.has_publish |= is_publish;
-            self.has_data_keys = self.has_data_keys || !is_publish && !command.get_keys().is_empty();
+            if command.spec.name == "publish" {
+                self.has_publish = true;
+                self.publish_ranges.push(self.frames.len() - frame.len()..self.frames.len());
+            } else if self.first_data_key.is_none() {
+                self.first_data_key = command.get_keys().first().map(|&key| key.into());
+            }
         }
         Ok(())
     }
 
-    /// Moves each `PUBLISH` into the slot of the transaction.
-    pub(crate) fn bind_publications(&mut self) -> CommandResult {
-        if self.has_publish {
-            let watched_key = self.get_watches().next().map(|(key, _)| key);
-            self.frames = crate::publications::bind_publications(&self.frames, watched_key)?;
+    /// Moves each `PUBLISH` into the slot of the transaction, whose next command must be `EXEC`. A second call does nothing.
+    pub fn bind_publications(&mut self) -> CommandResult {
+        if !self.publish_ranges.is_empty() {
+            let key = self.get_watches().next().map(|(key, _)| key).or(self.first_data_key.as_deref());
+            self.frames = crate::publications::bind_publications(&self.frames, &self.publish_ranges, key)?;
+            self.publish_ranges = Vec::new();
         }
         Ok(())
     }

@@ -21,7 +21,7 @@ mod slot_probe;
 mod string_table;
 
 use std::cell::RefCell;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use rushkv_resp::ReplyWriter;
 use rushkv_types::compute_slot;
@@ -45,7 +45,7 @@ pub const NO_SCRIPT_ERROR: &str = "NOSCRIPT No matching script.";
 
 /// Any run may have to compile its script. This charge bounds the compilations of one request on the event loop.
 const SOURCE_BYTES_PER_WORK_UNIT: usize = 32;
-/// The event loop compiles new scripts of about this size for a request that waits. It does not cache the later ones.
+/// The event loop compiles new scripts of about this size for a request that waits. Its execution caches the later ones.
 const MAX_REMEMBERED_BYTES: usize = 256 << 10;
 /// Any compilation takes as long as this many bytes of source.
 const COMPILATION_OVERHEAD_BYTES: usize = 512;
@@ -62,7 +62,9 @@ pub struct ScriptAccess<'a> {
 /// The cached scripts of one process, and the interpreter that runs them.
 #[derive(Default)]
 pub struct ScriptEngine {
-    cache: RefCell<ScriptCache>,
+    cache: Arc<Mutex<ScriptCache>>,
+    /// In the engine of a job, the cache of its process, which also gets the scripts that the job compiles.
+    process_cache: Option<Arc<Mutex<ScriptCache>>>,
     /// Created on first use, and replaced when it holds too many compiled scripts.
     interpreter: RefCell<Option<Interpreter>>,
 }
@@ -71,6 +73,11 @@ impl std::fmt::Debug for ScriptEngine {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         formatter.write_str("ScriptEngine")
     }
+}
+
+#[inline]
+fn lock_cache(cache: &Mutex<ScriptCache>) -> MutexGuard<'_, ScriptCache> {
+    cache.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
 impl ScriptEngine {
@@ -96,7 +103,7 @@ impl ScriptEngine {
                 {
                     return Err("ERR SCRIPT FLUSH only support SYNC|ASYNC option".into());
                 }
-                self.cache.take();
+                *lock_cache(&self.cache) = ScriptCache::default();
                 self.interpreter.take();
                 reply.write_ok();
             }
@@ -111,16 +118,14 @@ impl ScriptEngine {
 
     /// Returns the source of the cached script whose SHA-1 is `digest`, in hexadecimal.
     pub fn find_source(&self, digest: &[u8]) -> Option<Arc<[u8]>> {
-        self.cache.borrow_mut().find_by_digest(digest).map(|script| script.source)
+        lock_cache(&self.cache).find_by_digest(digest).map(|script| script.source)
     }
 
     /// Returns whether the script of `command` may call `PUBLISH`. A server may have one whose source is unknown here.
     pub fn may_publish(&self, command: Command<'_>) -> bool {
         match command.has_script_source() {
             true => publishers::may_publish(command.arguments[1]),
-            false => self
-                .cache
-                .borrow_mut()
+            false => lock_cache(&self.cache)
                 .find_by_digest(command.arguments[1])
                 .is_none_or(|script| script.may_publish),
         }
@@ -156,21 +161,23 @@ impl ScriptEngine {
     }
 
     /// Calls [`Self::remember_script`] for `commands`, until the new scripts have reached [`MAX_REMEMBERED_BYTES`].
+    /// Returns whether it has reached the last script.
     #[inline]
-    pub fn remember_scripts(&self, commands: &[Command<'_>]) {
+    pub fn remember_scripts(&self, commands: &[Command<'_>]) -> bool {
         let mut byte_count = 0;
         for command in commands.iter().filter_map(Command::get_script_command) {
             if byte_count >= MAX_REMEMBERED_BYTES {
-                return;
+                return false;
             }
             let source = command.arguments[1];
-            if command.has_script_source() && self.cache.borrow_mut().find_by_source(source, false).is_none()
+            if command.has_script_source() && lock_cache(&self.cache).find_by_source(source, false).is_none()
             {
                 self.remember_script(command);
                 byte_count += source.len() + COMPILATION_OVERHEAD_BYTES;
                 byte_count += estimate_jump_work(source) as usize * SOURCE_BYTES_PER_WORK_UNIT;
             }
         }
+        true
     }
 
     /// Returns an engine for another thread, with the cached scripts that `commands` name.
@@ -179,23 +186,31 @@ impl ScriptEngine {
         for command in commands.iter().filter_map(Command::get_script_command) {
             // An insertion reads the whole source.
             if cache.find_by_digest(command.arguments[1]).is_none()
-                && let Some(script) = self.cache.borrow_mut().find_by_digest(command.arguments[1])
+                && let Some(script) = lock_cache(&self.cache).find_by_digest(command.arguments[1])
             {
                 cache.insert_script(script, false);
             }
         }
-        Self { cache: cache.into(), interpreter: RefCell::default() }
+        Self {
+            cache: Arc::new(cache.into()),
+            process_cache: Some(self.cache.clone()),
+            interpreter: RefCell::default(),
+        }
     }
 
     /// Returns the script `source`, after compiling and caching it if it is new.
     fn load_script(&self, source: &[u8], is_explicit: bool) -> std::result::Result<Script, CommandError> {
-        let mut cache = self.cache.borrow_mut();
-        if let Some(script) = cache.find_by_source(source, is_explicit) {
+        if let Some(script) = lock_cache(&self.cache).find_by_source(source, is_explicit) {
             return Ok(script);
         }
         let script = Script::parse_source(source)?;
         self.use_interpreter(|interpreter| interpreter.compile_script(&script).map(drop))?;
-        cache.insert_script(script.clone(), is_explicit);
+        lock_cache(&self.cache).insert_script(script.clone(), is_explicit);
+        if let Some(mut cache) = self.process_cache.as_deref().map(lock_cache)
+            && cache.find_by_digest(&script.digest).is_none()
+        {
+            cache.insert_script(script.clone(), is_explicit);
+        }
         Ok(script)
     }
 
@@ -248,13 +263,13 @@ fn run_script(
     let charge_source =
         |source: &[u8]| context.view.charge_work((source.len() / SOURCE_BYTES_PER_WORK_UNIT) as u64);
     let script = if has_digest {
-        let script = engine.cache.borrow_mut().find_by_digest(arguments[1]).ok_or(NO_SCRIPT_ERROR)?;
+        let script = lock_cache(&engine.cache).find_by_digest(arguments[1]).ok_or(NO_SCRIPT_ERROR)?;
         charge_source(&script.source)?;
         context.view.charge_work(script.jump_work)?;
         script
     } else {
         charge_source(arguments[1])?;
-        let script = engine.cache.borrow_mut().find_by_source(arguments[1], false);
+        let script = lock_cache(&engine.cache).find_by_source(arguments[1], false);
         let jump_work =
             script.as_ref().map_or_else(|| estimate_jump_work(arguments[1]), |each| each.jump_work);
         context.view.charge_work(jump_work)?;

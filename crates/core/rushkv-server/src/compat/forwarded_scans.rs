@@ -8,12 +8,13 @@
 use std::collections::BTreeMap;
 
 use rushkv_commands::{Command, ScanOptions};
-use rushkv_resp::native::Envelope;
+use rushkv_resp::native::{Envelope, parse_expired_reply};
 use rushkv_resp::{Reply, parse_integer, parse_reply};
 use rushkv_types::driver::{ConnectionId, FrameLane, Host};
 use rushkv_types::frame::{FrameKind, encode_frame, split_frame, take_value};
 use rushkv_types::{
-    Address, ClusterId, Duration, Instant, PartitionId, Random, SLOT_COUNT, Version, WallTime, get_partition,
+    Address, ClusterId, Duration, FeatureVersion, Instant, PartitionId, Random, SLOT_COUNT, Version,
+    WallTime, get_partition,
 };
 use serde::{Deserialize, Serialize};
 
@@ -109,6 +110,8 @@ struct SentRequest {
     partition: PartitionId,
     reply_kind: ReplyKind,
     frame: Vec<u8>,
+    /// Whether an earlier transmission may have been executed.
+    is_retransmitted: bool,
     timeout_at: Instant,
     started_at: Instant,
     sent_at: Instant,
@@ -202,6 +205,7 @@ impl Server {
             partition,
             reply_kind,
             frame,
+            is_retransmitted: false,
             timeout_at,
             started_at: sent_at,
             sent_at,
@@ -232,6 +236,7 @@ impl Server {
             partition,
             reply_kind,
             frame,
+            is_retransmitted: false,
             timeout_at,
             started_at: sent_at,
             sent_at,
@@ -276,7 +281,7 @@ impl Server {
                     format!("-TRYAGAIN partition {} has no primary that answers\r\n", request.partition);
                 self.finish_forwarded_request(host, request_id, &request, reply.as_bytes());
             } else if self.clients.get_connection(request.connection).is_some() {
-                self.transmit_request(host, request_id, request);
+                self.transmit_request(host, request_id, SentRequest { is_retransmitted: true, ..request });
             }
         }
     }
@@ -288,6 +293,17 @@ impl Server {
         request: &SentRequest,
         reply: &[u8],
     ) {
+        // After a clock error, a partition's time can be ahead of all clocks, and stands still. Only a challenge then stops a late flush.
+        if let Some(partition_time) = parse_expired_reply(reply)
+            && !request.is_retransmitted
+            && self.now < request.timeout_at
+            && self.replicator.get_feature_version() >= FeatureVersion::V2
+        {
+            let expires_at = partition_time + self.settings.reply_timeout.as_millis() as u64;
+            let (operation, timeout) =
+                (PartitionOperation::Flush { expires_at }, request.timeout_at - self.now);
+            return self.request_operation(host, request.connection, request.partition, operation, timeout);
+        }
         // A library would repeat the whole pipeline.
         let risks_resend = self.clients.risks_resend(Origin::new_ordered(request.connection), self.now);
         let final_reply = reply

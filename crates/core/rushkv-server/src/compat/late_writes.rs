@@ -25,10 +25,11 @@ use rushkv_types::driver::{ConnectionId, Host};
 use rushkv_types::{Duration, Instant, WallTime};
 
 use crate::Server;
+use crate::compat::superseded_writes::ORDER_STEP;
 use crate::executor::execution::Submission;
 use crate::executor::request::{Destination, Operation, Origin, Request, RequestHeader};
 use crate::executor::waiting::Wait;
-use crate::frontend::connection::Barrier;
+use crate::frontend::connection::{Barrier, Connection};
 
 /// A shorter gap between two clock readings is not counted as a freeze.
 pub(crate) const MIN_FREEZE_DURATION: Duration = Duration::from_millis(200);
@@ -230,7 +231,11 @@ impl Server {
         let age = self.arrival_clock.estimate_age(backlog_start.unwrap_or(self.now), self.now);
         // A freeze may have begun at any time of the sleep before this turn.
         let max_age = age.max(self.arrival_clock.adjust_time(self.now) - self.arrival_clock.previous_turn_at);
-        self.superseded_writes.record_input_end(id, backlog_start, (age, max_age), self.now);
+        // The earlier writes of the connection have arrived up to the start of its wait.
+        let wait_start = (self.clients.get_connection(id).and_then(Connection::find_admission_wait_start))
+            .map(|time| time + ORDER_STEP);
+        let max_age = max_age.max(wait_start.map_or(Duration::ZERO, |time| self.now - time));
+        self.superseded_writes.record_input_end(id, backlog_start.or(wait_start), (age, max_age), self.now);
     }
 
     /// Returns whether the request of `origin` must get no error that clients retry by themselves.

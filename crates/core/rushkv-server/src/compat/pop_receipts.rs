@@ -62,8 +62,8 @@ struct ReceiptAges {
 /// The state of both parts.
 #[derive(Default)]
 pub(crate) struct PopReceipts {
-    /// The direct pops that have arrived after this time write a receipt. So all attempts of one pop agree on that.
-    enabled_at: Option<Instant>,
+    /// Whether the feature version has receipts.
+    pub is_enabled: bool,
     deliveries: BTreeMap<ConnectionId, VecDeque<Delivery>>,
     next_poll_at: Instant,
     writes: BTreeMap<u64, ReceiptWrite>,
@@ -77,17 +77,17 @@ pub(crate) struct PopReceipts {
     next_scan_at: Instant,
 }
 
-impl PopReceipts {
-    /// Returns whether `request` is a blocking pop of a RESP connection that writes a receipt.
+impl Request<'_> {
+    /// Returns whether the request is a blocking pop of a RESP connection that writes a receipt.
     #[inline]
-    pub(crate) fn has_receipt(&self, Request { header, commands, .. }: &Request<'_>) -> bool {
-        let is_enabled = |pop: &Command<'_>| {
-            pop.requests_receipt() || self.enabled_at.is_some_and(|time| header.received_at > time)
-        };
-        header.origin.is_ordered()
-            && matches!(commands, [pop] if pop.get_pop_source().is_some() && is_enabled(pop))
+    pub(crate) fn has_receipt(&self) -> bool {
+        let is_enabled = |pop: &Command<'_>| pop.requests_receipt() || self.header.permits_receipt;
+        self.header.origin.is_ordered()
+            && matches!(self.commands, [pop] if pop.get_pop_source().is_some() && is_enabled(pop))
     }
+}
 
+impl PopReceipts {
     /// Returns whether an exit would turn delivered items into dead letters.
     pub(crate) fn has_unconfirmed_delivery(&self) -> bool {
         !self.deliveries.is_empty() || self.writes.values().any(|write| write.overdue_partition.is_none())
@@ -173,11 +173,7 @@ impl Server {
     /// Reads acknowledgements, scans for overdue receipts and starts the due writes.
     #[inline]
     pub(crate) fn advance_pop_receipts(&mut self, host: &mut dyn Host) {
-        if self.pop_receipts.enabled_at.is_none()
-            && self.replicator.get_feature_version() >= FeatureVersion::V2
-        {
-            self.pop_receipts.enabled_at = Some(self.now);
-        }
+        self.pop_receipts.is_enabled |= self.replicator.get_feature_version() >= FeatureVersion::V2;
         if !self.pop_receipts.deliveries.is_empty() && self.now >= self.pop_receipts.next_poll_at {
             self.pop_receipts.next_poll_at = self.now + POLL_INTERVAL;
             for (id, deliveries) in std::mem::take(&mut self.pop_receipts.deliveries) {
@@ -214,7 +210,7 @@ impl Server {
     }
 
     fn is_scanning_receipts(&self) -> bool {
-        self.pop_receipts.enabled_at.is_some() && !self.promoted_partitions.is_empty()
+        self.pop_receipts.is_enabled && !self.promoted_partitions.is_empty()
     }
 
     fn scan_partitions(&mut self) {

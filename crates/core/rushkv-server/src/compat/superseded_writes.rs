@@ -22,14 +22,16 @@ use crate::frontend::clients::PEER_CONNECTION_ID;
 
 /// From this many recorded hash keys on, all writes of the ended connections count as superseded.
 const MAX_KEY_COUNT: usize = 1 << 18;
-const ORDER_STEP: Duration = Duration::from_nanos(1);
+/// A write with more arguments counts as one of all keys of its slot, so that the event loop does not visit them.
+const MAX_LISTED_ARGUMENT_COUNT: usize = 32_768;
+pub(crate) const ORDER_STEP: Duration = Duration::from_nanos(1);
 
 /// The end of the input of one connection.
 #[derive(Clone, Copy)]
 struct InputEnd {
     /// No two ends have the same time.
     reported_at: Instant,
-    /// Precedes `reported_at` if the connection has waited in an accept backlog.
+    /// Precedes `reported_at` if the connection has waited in an accept backlog or for memory.
     earliest_at: Instant,
     /// The estimated time from its arrival to `reported_at`, and its upper bound.
     age: Duration,
@@ -87,8 +89,13 @@ pub(crate) struct SupersededWrites {
     /// The connections whose input has ended and that may have unexecuted writes.
     input_ends: BTreeMap<ConnectionId, InputEnd>,
     latest_end_at: Instant,
+    /// See [`crate::frontend::memory::ClientMemory::has_delayed_request`].
+    pub has_delayed_input: bool,
     /// By the hash of a hash key, the writes that have executed while [`Self::is_recording`] was true.
     key_arrivals: BTreeMap<u64, Arrivals>,
+    /// The same for a write of any key of a slot, and for one that counts as all its keys.
+    any_key_arrivals: BTreeMap<Slot, Arrivals>,
+    all_key_arrivals: BTreeMap<Slot, Arrivals>,
     /// The same for a write of any key, and for a write of all keys.
     any_arrivals: Arrivals,
     flush_arrivals: Arrivals,
@@ -107,12 +114,16 @@ fn iter_key_hashes<'a>(request: &Request<'a>) -> impl Iterator<Item = u64> + use
     keys.map(|key| FixedState::default().hash_one(get_hash_key(key)))
 }
 
+fn covers_slot(request: &Request<'_>) -> bool {
+    request.commands.iter().map(|command| command.arguments.len()).sum::<usize>() > MAX_LISTED_ARGUMENT_COUNT
+}
+
 impl SupersededWrites {
     pub(crate) fn new() -> Self {
         Self { slot_arrivals: vec![Instant::ZERO; SLOT_COUNT as usize], ..Self::default() }
     }
 
-    /// `backlog_start` is [`Host::get_accept_backlog_start`] if the connection `id` has just been accepted.
+    /// `backlog_start` is the time since which an accept backlog or a wait for memory may have hidden the end.
     pub(crate) fn record_input_end(
         &mut self,
         id: ConnectionId,
@@ -133,7 +144,7 @@ impl SupersededWrites {
 
     #[inline]
     fn is_recording(&self, host: &dyn Host) -> bool {
-        self.has_ended_input() || host.get_accept_backlog_start().is_some()
+        self.has_ended_input() || self.has_delayed_input || host.get_accept_backlog_start().is_some()
     }
 
     pub(crate) fn find_end_time(&self, id: ConnectionId) -> Option<Instant> {
@@ -155,6 +166,8 @@ impl SupersededWrites {
         self.input_ends.retain(|&id, _| has_requests(id));
         if !self.is_recording(host) {
             self.key_arrivals.clear();
+            self.any_key_arrivals.clear();
+            self.all_key_arrivals.clear();
         }
     }
 
@@ -206,6 +219,10 @@ impl SupersededWrites {
         }
         if self.is_recording(host) {
             self.any_arrivals.merge_from(arrivals);
+            self.any_key_arrivals.entry(request.header.slot).or_default().merge_from(arrivals);
+            if covers_slot(request) {
+                return self.all_key_arrivals.entry(request.header.slot).or_default().merge_from(arrivals);
+            }
             for hash in iter_key_hashes(request) {
                 self.key_arrivals.entry(hash).or_default().merge_from(arrivals);
             }
@@ -300,10 +317,15 @@ impl SupersededWrites {
     pub(crate) fn is_superseded(&self, request: &Request<'_>) -> bool {
         let Some(end) = self.input_ends.get(&request.header.origin.connection) else { return false };
         let is_flush = request.header.operation == Operation::Clear;
+        let covers_slot = covers_slot(request);
+        let slot_arrivals = if covers_slot { &self.any_key_arrivals } else { &self.all_key_arrivals };
         // This server has not seen the writes of an earlier primary.
         self.promotions.get(&request.header.partition).is_some_and(|&(_, time)| time >= end.earliest_at)
             || (if is_flush { self.any_arrivals } else { self.flush_arrivals }).follows_end(end)
-            || iter_key_hashes(request)
-                .any(|hash| self.key_arrivals.get(&hash).is_some_and(|arrivals| arrivals.follows_end(end)))
+            || slot_arrivals.get(&request.header.slot).is_some_and(|arrivals| arrivals.follows_end(end))
+            || !covers_slot
+                && iter_key_hashes(request).any(|hash| {
+                    self.key_arrivals.get(&hash).is_some_and(|arrivals| arrivals.follows_end(end))
+                })
     }
 }

@@ -2,7 +2,7 @@
 //!
 //! Each batch has its own timeout, so the number of partitions does not decide whether a command times out.
 
-use rushkv_commands::LOST_WATCH_ERROR;
+use rushkv_commands::{LOST_WATCH_ERROR, SharedBuffer};
 use rushkv_resp::Reply;
 use rushkv_types::driver::Host;
 use rushkv_types::{FeatureVersion, PartitionId, Version, WallTime};
@@ -41,12 +41,13 @@ pub(crate) struct Broadcast {
     reply_sum: u64,
     error: Option<String>,
     /// The commands of the transaction that follows a [`BroadcastKind::WatchCheck`].
-    frames: Vec<u8>,
+    frames: Option<SharedBuffer>,
 }
 
 impl Broadcast {
     pub(crate) fn get_memory_bytes(&self) -> usize {
-        self.remaining_count * FORWARDED_REQUEST_BYTES + self.frames.len()
+        self.remaining_count * FORWARDED_REQUEST_BYTES
+            + self.frames.as_ref().map_or(0, |frames| frames.0.len() + frames.get_index_bytes())
     }
 }
 
@@ -56,11 +57,11 @@ pub(crate) fn run_dbsize(server: &mut Server, call: &mut Invocation<'_>) -> Comm
         return Err("ERR a replica port stands for several primaries; use RKV.DBSIZE".into());
     }
     let scope = server.find_countable_share(call).ok_or(COUNT_REFUSAL)?;
-    begin_broadcast(server, call, BroadcastKind::Count, scope, Vec::new())
+    begin_broadcast(server, call, BroadcastKind::Count, scope, None)
 }
 
 pub(crate) fn run_cluster_dbsize(server: &mut Server, call: &mut Invocation<'_>) -> CommandResult {
-    begin_broadcast(server, call, BroadcastKind::Count, Scope::Cluster, Vec::new())
+    begin_broadcast(server, call, BroadcastKind::Count, Scope::Cluster, None)
 }
 
 pub(crate) fn run_flush(server: &mut Server, call: &mut Invocation<'_>) -> CommandResult {
@@ -72,7 +73,7 @@ pub(crate) fn run_flush(server: &mut Server, call: &mut Invocation<'_>) -> Comma
         true => BroadcastKind::Flush,
         false => BroadcastKind::FlushProbe,
     };
-    begin_broadcast(server, call, kind, Scope::Cluster, Vec::new())
+    begin_broadcast(server, call, kind, Scope::Cluster, None)
 }
 
 /// Executes the transaction in `frames`, which has neither keys nor watches, unless it may have lost a watch. Servers of 0.3.0 would drop the
@@ -80,12 +81,12 @@ pub(crate) fn run_flush(server: &mut Server, call: &mut Invocation<'_>) -> Comma
 pub(crate) fn run_keyless_transaction(
     server: &mut Server,
     call: &mut Invocation<'_>,
-    frames: Vec<u8>,
+    frames: SharedBuffer,
 ) -> CommandResult {
     let covers_cluster = !server.get_caller(call).has_checked_watches
         && server.replicator.get_feature_version() >= FeatureVersion::V1;
     let scope = if covers_cluster { Scope::Cluster } else { Scope::Watched };
-    begin_broadcast(server, call, BroadcastKind::WatchCheck, scope, frames)
+    begin_broadcast(server, call, BroadcastKind::WatchCheck, scope, Some(frames))
 }
 
 fn begin_broadcast(
@@ -93,7 +94,7 @@ fn begin_broadcast(
     call: &mut Invocation<'_>,
     kind: BroadcastKind,
     scope: Scope,
-    frames: Vec<u8>,
+    frames: Option<SharedBuffer>,
 ) -> CommandResult {
     server.get_partition_count()?;
     let late_at = server.compute_batch_expiry();
@@ -209,7 +210,8 @@ impl Server {
                 let connection = self.clients.modify_connection(origin.connection);
                 connection.expect("the task has a connection").has_checked_watches = true;
                 if broadcast.reply_sum == 0 {
-                    return self.submit_keyless_transaction(host, origin, &broadcast.frames);
+                    let frames = broadcast.frames.expect("a check has its transaction");
+                    return self.submit_keyless_transaction(host, origin, &frames);
                 }
                 LOST_WATCH_ERROR.to_owned()
             }

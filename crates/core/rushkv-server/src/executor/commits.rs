@@ -156,6 +156,14 @@ impl UncommittedReplies {
             .for_each(|reply| prefetch_value(&**reply));
     }
 
+    /// Yields the unreleased publications of the promoted `partition`.
+    pub(crate) fn iter_publications(
+        &self,
+        partition: PartitionId,
+    ) -> impl Iterator<Item = &PendingPublications> {
+        self.queues.get(&partition).into_iter().flatten().filter_map(|reply| reply.publications.as_deref())
+    }
+
     /// Returns the latest version that a reply of the promoted `partition` waits for.
     pub(crate) fn find_last_version(&self, partition: PartitionId) -> Option<Version> {
         Some(self.queues.get(&partition)?.back()?.dependency.get_version())
@@ -188,7 +196,7 @@ impl Server {
                 .first()
                 .filter(|_| can_block && header.origin.is_ordered())
                 .and_then(Command::get_pop_source)
-                .map(|source| Pop { source, has_receipt: self.pop_receipts.has_receipt(request) }),
+                .map(|source| Pop { source, has_receipt: request.has_receipt() }),
             received_at: header.received_at,
             executed_at: self.now,
             uncertain_at: compute_uncertain_time(header),

@@ -213,6 +213,7 @@ impl Server {
             ticket: None,
             has_passed_long_queue: false,
             has_precedence: false,
+            permits_receipt: self.pop_receipts.is_enabled,
         };
         // A request that fills most of a large input buffer takes it over.
         let buffer = (self.shared_input.as_ref())
@@ -455,8 +456,7 @@ impl Server {
                     blocking_mode,
                     pop_epoch: (blocking_mode != BlockingMode::Disabled)
                         .then(|| self.replicator.get_map().partitions[partition].primary_epoch),
-                    writes_receipt: blocking_mode != BlockingMode::Disabled
-                        && self.pop_receipts.has_receipt(original),
+                    writes_receipt: blocking_mode != BlockingMode::Disabled && original.has_receipt(),
                     scripts,
                     buffer: original.buffer,
                     full_disk_error: full_disk_error.as_deref(),

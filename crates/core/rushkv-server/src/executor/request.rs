@@ -142,6 +142,8 @@ pub(crate) struct RequestHeader {
     pub has_passed_long_queue: bool,
     /// The request has been woken by a write, and the writes of its slot wait for it. See [`crate::executor::blocking`].
     pub has_precedence: bool,
+    /// Whether the feature version had receipts when the current execution began. See [`crate::compat::pop_receipts`].
+    pub permits_receipt: bool,
 }
 
 impl RequestHeader {

@@ -670,7 +670,13 @@ impl Server {
         if parked.can_block() && !connection.is_native {
             connection.barrier = Barrier::BlockingCommand;
         }
-        self.scripts.remember_scripts(request.commands);
+        // A later `EVALSHA` of another partition must not pass the execution that caches its script.
+        if !self.scripts.remember_scripts(request.commands)
+            && !connection.is_native
+            && connection.barrier == Barrier::None
+        {
+            connection.barrier = Barrier::EarlierReplies;
+        }
         parked.yield_to_lighter_connections(connection.parked_bytes, self.settings.reply_timeout);
         if request.is_unrepeatable() {
             connection.resend_risk.record_write();
@@ -768,6 +774,10 @@ impl Server {
     ) {
         self.exclude_ready_time(&mut request);
         self.waiting.follow_remote_replies(&mut request.header);
+        // The result of a job was computed with the former value.
+        if !request.header.has_long_work() {
+            request.header.permits_receipt = self.pop_receipts.is_enabled;
+        }
         let (start, origin, limits) = (self.now, request.header.origin, self.clients.limits);
         let Some(connection) = self.clients.modify_connection(origin.connection) else {
             return self.release_request(&request);
@@ -995,6 +1005,7 @@ mod tests {
             ticket: None,
             has_passed_long_queue: false,
             has_precedence: false,
+            permits_receipt: false,
         };
         let request = Request { header, watches: &[], frames: &[], commands: &[], buffer: None };
         Box::new(ParkedRequest::new(&request, None))

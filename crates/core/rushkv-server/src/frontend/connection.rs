@@ -3,7 +3,7 @@
 use rushkv_resp::RequestParser;
 use rushkv_resp::limits::{MAX_REQUEST_BYTES, MAX_VALUE_BYTES};
 use rushkv_session::{ResendRisk, Session, get_max_request_bytes, may_repeat_slow_pipeline};
-use rushkv_types::{Duration, Instant};
+use rushkv_types::Instant;
 
 use crate::admission::scheduler::ConnectionSchedule;
 use crate::compat::abandoned_pops::PopState;
@@ -15,7 +15,7 @@ use crate::executor::tasks::Task;
 use crate::forwarding::pipelines::Pipelines;
 use crate::forwarding::tunnel::Tunnel;
 use crate::frontend::clients::LARGE_TRANSFER_BYTES;
-use crate::frontend::memory::{Admission, Charge, Progress};
+use crate::frontend::memory::{Admission, AdmissionWait, Charge, Progress};
 use crate::frontend::parsing_jobs::ParsedFrames;
 use crate::frontend::reply_queue::{ReplyIndex, ReplyQueue};
 use crate::frontend::transaction::WatchState;
@@ -87,8 +87,7 @@ pub(crate) struct Connection {
     pub parsed_frames: Option<Box<ParsedFrames>>,
     pub schedule: ConnectionSchedule,
     pub admission: Admission,
-    /// For how long the request with the current grant has waited for memory.
-    pub admission_wait: Duration,
+    pub admission_wait: AdmissionWait,
     pub output: ReplyQueue,
     pub session: Session<WatchState>,
     /// Whether the connection carries frames of the native protocol.

@@ -8,7 +8,7 @@
 //!
 //! A connection is closed only if it holds memory that others wait for, and its client does not advance.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
 use rushkv_resp::limits::MAX_REQUEST_BYTES;
 use rushkv_resp::native::peek_frame_size;
@@ -42,6 +42,15 @@ pub(crate) enum Admission {
     Waiting(usize),
     /// The connection is charged for a request of this size, and receives up to that.
     Granted(usize),
+}
+
+/// The waits for memory of the arriving request. It is valid unless the admission is [`Admission::Unneeded`].
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct AdmissionWait {
+    first_started_at: Option<Instant>,
+    last_started_at: Instant,
+    /// The sum of the finished waits.
+    duration: Duration,
 }
 
 /// The memory of one connection, or the sum over all.
@@ -96,6 +105,8 @@ pub(crate) struct ClientMemory {
     reply_bytes: usize,
     /// The connections in [`Admission::Waiting`], in the order of their arrival.
     admission_queue: VecDeque<WaitingRequest>,
+    /// Includes the RESP connections that have a [`Connection::find_admission_wait_start`].
+    delayed_ids: BTreeSet<ConnectionId>,
     /// When to close stalled connections, if transfers are waiting for memory.
     pub stall_deadline: Instant,
     /// Whether requests hold so much memory that no new one is read.
@@ -109,6 +120,7 @@ impl ClientMemory {
             request_bytes: 0,
             reply_bytes: 0,
             admission_queue: VecDeque::new(),
+            delayed_ids: BTreeSet::new(),
             stall_deadline: Instant::NEVER,
             is_input_paused: false,
         }
@@ -119,6 +131,11 @@ impl ClientMemory {
         self.total = self.total.replace_charge(old.total_bytes, new.total_bytes);
         self.request_bytes = self.request_bytes - old.request_bytes + new.request_bytes;
         self.reply_bytes = self.reply_bytes - old.reply_bytes + new.reply_bytes;
+    }
+
+    /// Returns whether a wait for memory may be hiding the end of an input.
+    pub(crate) fn has_delayed_request(&self) -> bool {
+        !self.delayed_ids.is_empty()
     }
 
     /// Returns the memory that admitted transfers may take under [`Pressure::High`].
@@ -200,6 +217,9 @@ impl ClientMemory {
                 self.admission_queue.push_back(request);
             }
         }
+        if matches!(connection.admission, Admission::Waiting(_)) && !connection.is_native {
+            self.delayed_ids.insert(id);
+        }
     }
 }
 
@@ -230,21 +250,36 @@ impl Connection {
 
     fn await_grant(&mut self, byte_count: usize, now: Instant) {
         self.progress.restart_timeout(now);
-        self.admission_wait = self.get_admission_wait();
+        if self.admission == Admission::Unneeded {
+            self.admission_wait = AdmissionWait::default();
+        }
+        self.admission_wait.first_started_at.get_or_insert(now);
+        self.admission_wait.last_started_at = now;
         self.admission = Admission::Waiting(byte_count);
     }
 
     /// Returns for how long the server has left the arriving request unread. The client may have closed its connection meanwhile.
     #[inline]
     pub(crate) fn get_admission_wait(&self) -> Duration {
-        if matches!(self.admission, Admission::Granted(_)) { self.admission_wait } else { Duration::ZERO }
+        if matches!(self.admission, Admission::Granted(_)) {
+            self.admission_wait.duration
+        } else {
+            Duration::ZERO
+        }
+    }
+
+    /// Returns when the arriving request first waited for memory. The end of the input may have been hidden behind it since.
+    pub(crate) fn find_admission_wait_start(&self) -> Option<Instant> {
+        self.admission_wait.first_started_at.filter(|_| self.admission != Admission::Unneeded)
     }
 
     fn grant_input(&mut self, granted_bytes: usize, now: Instant) {
-        self.admission_wait = match self.admission {
-            Admission::Waiting(_) => self.admission_wait + (now - self.progress.advanced_at),
-            _ => Duration::ZERO,
-        };
+        match self.admission {
+            Admission::Waiting(_) => {
+                self.admission_wait.duration += now - self.admission_wait.last_started_at
+            }
+            _ => self.admission_wait = AdmissionWait::default(),
+        }
         self.progress.restart_timeout(now);
         self.admission = Admission::Granted(granted_bytes);
         // Growing by doubling would copy a large value, and fault in its pages, twice.
@@ -334,6 +369,13 @@ impl Clients {
             }
         }
         self.update_input_pause(host, now);
+        if self.memory.has_delayed_request() {
+            let mut ids = std::mem::take(&mut self.memory.delayed_ids);
+            ids.retain(|&id| {
+                self.get_connection(id).and_then(Connection::find_admission_wait_start).is_some()
+            });
+            self.memory.delayed_ids = ids;
+        }
         self.memory.stall_deadline = match self.has_waiting_transfers(has_waiting_replies) {
             true => self.memory.stall_deadline.min(now + MEMORY_WAIT_TIMEOUT),
             false => Instant::NEVER,
@@ -414,6 +456,16 @@ mod tests {
         assert!(!memory.must_pause_input(&connection), "only further input frees this memory");
         connection.parked_count = 1;
         assert!(memory.must_pause_input(&connection), "a pipeline first waits for its earlier requests");
+    }
+
+    #[test]
+    fn output_does_not_shorten_the_wait_for_a_grant() {
+        let create_instant = |seconds| Instant::ZERO + Duration::from_secs(seconds);
+        let mut connection = Connection::default();
+        connection.await_grant(1 << 20, create_instant(1));
+        connection.progress.record_transfer(MIN_PROGRESS_BYTES, create_instant(3));
+        connection.grant_input(1 << 20, create_instant(4));
+        assert_eq!(connection.get_admission_wait(), Duration::from_secs(3));
     }
 
     #[test]

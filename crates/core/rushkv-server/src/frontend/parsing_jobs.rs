@@ -62,10 +62,13 @@ impl Server {
         if !caller.is_queuing || command.spec.name != "exec" || caller.has_parsed_frames {
             return false;
         }
-        let connection = self.clients.get_connection(caller.id).expect("the caller is connected");
-        let transaction = connection.session.transaction.as_ref().filter(|each| !each.is_aborted());
-        let frames = transaction.map(|each| each.get_frames()).filter(|frames| needs_parsing_job(frames));
-        frames.map(<[u8]>::to_vec).is_some_and(|frames| self.start_parsing(host, caller, frames))
+        let connection = self.clients.modify_connection(caller.id).expect("the caller is connected");
+        let transaction = (connection.session.transaction.as_mut())
+            .filter(|each| !each.is_aborted() && needs_parsing_job(each.get_frames()));
+        // The job must parse the frames that execute. `EXEC` reports an error of the binding.
+        let frames =
+            transaction.and_then(|each| each.bind_publications().ok().map(|()| each.get_frames().to_vec()));
+        frames.is_some_and(|frames| self.start_parsing(host, caller, frames))
     }
 
     #[cold]

@@ -18,13 +18,13 @@ impl Server {
         matches!(self.phase, Phase::Draining(_))
     }
 
-    /// Ends the blocked commands of the partitions that could not be handed over.
-    pub(crate) fn begin_draining(&mut self) {
+    /// Ends the blocked commands and the messages of the partitions that could not be handed over.
+    pub(crate) fn begin_draining(&mut self, host: &mut dyn Host) {
         self.phase = Phase::Draining(self.now);
-        self.promoted_partitions
-            .clone()
-            .into_iter()
-            .for_each(|partition| self.wake_blocked_partition(partition));
+        for partition in self.promoted_partitions.clone() {
+            self.wake_blocked_partition(partition);
+            self.abandon_publications(host, partition);
+        }
     }
 
     /// Redirects or refuses a request that has not started. It never waits, so it returns `None`.

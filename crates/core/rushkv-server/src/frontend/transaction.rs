@@ -111,16 +111,27 @@ impl Server {
     }
 
     /// Executes the validated commands in `frames`, which have no keys other than channels, as a transaction.
-    pub(crate) fn submit_keyless_transaction(&mut self, host: &mut dyn Host, origin: Origin, frames: &[u8]) {
+    pub(crate) fn submit_keyless_transaction(
+        &mut self,
+        host: &mut dyn Host,
+        origin: Origin,
+        buffer: &SharedBuffer,
+    ) {
+        let (frames, shared_input) = (&buffer.0[..], self.shared_input.replace(buffer.clone()));
         let protocol =
             self.clients.get_connection(origin.connection).expect("a task has a connection").session.protocol;
-        let submit = |commands: &[Command<'_>]| {
+        let mut submit = |commands: &[Command<'_>]| {
             let submission = Submission::new(origin, Operation::Transaction(Version::MAX), frames, commands);
             let slot =
                 self.validate_commands(self.get_identity(origin.connection), Watches::default(), commands)?;
             self.submit_commands(host, slot, Submission { protocol, ..submission })
         };
-        if let Err(error) = visit_commands(frames, submit).flatten() {
+        let result = match buffer.get_commands() {
+            Some(commands) => submit(commands),
+            None => visit_commands(frames, submit).flatten(),
+        };
+        self.shared_input = shared_input;
+        if let Err(error) = result {
             self.send_error(host, origin, error);
         }
     }
@@ -238,7 +249,10 @@ pub(crate) fn run_exec(
         if slot.is_none()
             || transaction.is_bound_by_channels() && !server.get_caller(call).has_checked_watches
         {
-            return run_keyless_transaction(server, call, frames.to_vec());
+            // The buffer of a job has the parsed commands.
+            let buffer =
+                server.shared_input.clone().unwrap_or_else(|| SharedBuffer::new(frames.to_vec().into()));
+            return run_keyless_transaction(server, call, buffer);
         }
         let operation = Operation::Transaction(transaction.partition_version.unwrap_or(Version::MAX));
         let submission = Submission::new(Origin::new_ordered(call.connection), operation, frames, commands);

@@ -4,14 +4,15 @@
 //! that, so that the next message of the publisher cannot overtake it. Each slot has at most one relay in progress.
 //!
 //! Messages are not in the log, so a successor that commits their request cannot release them. A planned change of primary
-//! therefore waits for the unreleased ones, and no request that may publish starts meanwhile.
+//! therefore waits for the unreleased ones, and no request that may publish starts meanwhile. If it proceeds without them,
+//! their subscribers are disconnected.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use rushkv_commands::Command;
 use rushkv_commands::notifications::EventFlags;
 use rushkv_commands::publications::{ChannelKind, MAX_CHANNEL_BYTES, Message, Publication, find_routing_key};
-use rushkv_pubsub::Delivery;
+use rushkv_pubsub::{Delivery, LinkUpdate};
 use rushkv_replication::TransactionToken;
 use rushkv_types::driver::Host;
 use rushkv_types::{Duration, Epoch, Instant, PartitionId, Slot, Version, compute_slot, get_partition};
@@ -168,6 +169,33 @@ impl Server {
         if self.store.has_publications() {
             let publications = self.take_publications(partition);
             self.pubsub.releases.sweeps.insert((partition, version), publications);
+        }
+    }
+
+    /// Makes the hubs disconnect the subscribers that may miss an unreleased message of `partition`, which this server gives up.
+    pub(crate) fn abandon_publications(&mut self, host: &mut dyn Host, partition: PartitionId) {
+        let partition_count = self.replicator.get_map().get_partition_count();
+        let sweeps =
+            self.pubsub.releases.sweeps.range((partition, Version::NONE)..=(partition, Version::MAX));
+        let pending = self.uncommitted.iter_publications(partition).chain(sweeps.map(|(_, each)| each));
+        let find_partition = |publication: &Publication| match publication {
+            Publication::Deadline(..) => None,
+            Publication::Message(Message { kind: ChannelKind::Classic, channel, .. }) => {
+                Some(get_partition(compute_channel_slot(channel), partition_count))
+            }
+            Publication::Message(_) | Publication::Event(_) => Some(partition),
+        };
+        let partitions: BTreeSet<_> =
+            pending.flat_map(|each| &each.publications).filter_map(find_partition).collect();
+        if partitions.is_empty() {
+            return;
+        }
+        host.count_event("server_pubsub_messages_abandoned");
+        let update = LinkUpdate::InactivePartitions(partitions).encode_reply();
+        for &id in self.pubsub.link_revisions.keys() {
+            if let Some(connection) = self.clients.modify_connection(id) {
+                connection.output.get_unordered_buffer().extend_from_slice(&update);
+            }
         }
     }
 

@@ -4,22 +4,26 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use rushkv_commands::Command;
+use rushkv_commands::notifications::EventFlags;
 use rushkv_commands::publications::CHANNEL_PERMISSION_ERROR;
 use rushkv_pubsub::{Hub, HubCommand, OutputSink, Query, SubscriberId, Topic, TopicKind};
 use rushkv_resp::native::Route;
 use rushkv_session::matches_library;
 use rushkv_types::driver::{ConnectionId, Host};
-use rushkv_types::{Duration, Instant, Slot, compute_slot, get_partition};
+use rushkv_types::{Duration, Instant, Slot, Version, compute_slot, get_partition};
 
 use crate::Server;
+use crate::executor::request::Origin;
 use crate::forwarding::tunnel::{Tunnel, is_tunnel};
-use crate::frontend::connection::Connection;
+use crate::frontend::connection::{Barrier, Connection};
 use crate::frontend::local::{CommandResult, Invocation};
 use crate::frontend::reply_queue::ReplyQueue;
 use crate::frontend::topology::split_address;
 
 /// The time after its last subscriber for which the hub keeps its links.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
+/// The longest wait of `CONFIG SET notify-keyspace-events` for a primary that does not answer.
+const FLAG_ACKNOWLEDGMENT_TIMEOUT: Duration = Duration::from_secs(1);
 /// The bounds of the output of one turn. Each connection takes a system call.
 const CONNECTIONS_PER_TURN: usize = 256;
 const OUTPUT_BYTES_PER_TURN: usize = 1 << 20;
@@ -38,6 +42,8 @@ pub(crate) struct LocalHub {
     blocked: BTreeSet<ConnectionId>,
     /// The connections whose output waits for their replies. See [`rushkv_session::Session::must_hold_messages`].
     held: BTreeSet<ConnectionId>,
+    /// The deadline and the reply of each change of the event flags that the primaries have not acknowledged.
+    flag_changes: VecDeque<(Instant, Origin)>,
     last_used_at: Instant,
     /// Whether a primary may have changed since the last turn.
     pub has_map_change: bool,
@@ -95,6 +101,7 @@ pub(crate) fn run_hub_command(
             unfinished: VecDeque::new(),
             blocked: BTreeSet::new(),
             held: BTreeSet::new(),
+            flag_changes: VecDeque::new(),
             last_used_at: server.now,
             has_map_change: false,
         })
@@ -170,6 +177,32 @@ impl Server {
             .must_await_pubsub(command, has_unanswered_requests, |script| self.scripts.may_publish(script))
     }
 
+    /// Runs `CONFIG SET notify-keyspace-events`. The reply waits until the primaries have `event_flags`, so that later writes have events.
+    pub(crate) fn set_event_flags(&mut self, call: &mut Invocation<'_>, event_flags: EventFlags) {
+        self.settings.event_flags = event_flags;
+        if self.pubsub.local_hub.as_ref().is_none_or(|local_hub| local_hub.hub.get_subscriber_count() == 0) {
+            return call.writer.write_ok();
+        }
+        let origin = self.defer_reply(Origin::new_ordered(call.connection));
+        self.get_caller(call).barrier = Barrier::EarlierReplies;
+        let local_hub = self.pubsub.local_hub.as_mut().expect("the hub has a subscriber");
+        local_hub.flag_changes.push_back((self.now + FLAG_ACKNOWLEDGMENT_TIMEOUT, origin));
+    }
+
+    /// Answers the changes of the event flags that are acknowledged or overdue, and returns the deadline of the next one.
+    fn finish_flag_changes(
+        &mut self,
+        host: &mut dyn Host,
+        LocalHub { hub, flag_changes, .. }: &mut LocalHub,
+    ) -> Instant {
+        while let Some((_, origin)) =
+            flag_changes.pop_front_if(|(deadline, _)| *deadline <= self.now || hub.is_acknowledged())
+        {
+            self.send_reply(host, origin, Version::NONE, b"+OK\r\n");
+        }
+        flag_changes.front().map_or(Instant::NEVER, |&(deadline, _)| deadline)
+    }
+
     /// Ends the subscriptions of the connection `id`, which has no unanswered command.
     pub(crate) fn end_subscriptions(&mut self, id: ConnectionId) {
         if let Some((local_hub, connection)) =
@@ -182,7 +215,7 @@ impl Server {
     /// Runs the hub, moves its output to the connections, and returns the time by which it must be called again.
     pub(super) fn advance_local_hub(&mut self, host: &mut dyn Host) -> Instant {
         let Some(mut local_hub) = self.pubsub.local_hub.take() else { return Instant::NEVER };
-        if local_hub.hub.get_subscriber_count() > 0 {
+        if local_hub.hub.get_subscriber_count() > 0 || !local_hub.flag_changes.is_empty() {
             local_hub.last_used_at = self.now;
         } else if self.now - local_hub.last_used_at >= IDLE_TIMEOUT {
             local_hub.tunnels.values().for_each(|tunnel| tunnel.close_tunnel(host));
@@ -190,6 +223,7 @@ impl Server {
         }
         local_hub.hub.set_event_flags(self.settings.event_flags);
         let deadline = self.advance_hub_tunnels(host, &mut local_hub);
+        let deadline = deadline.min(self.finish_flag_changes(host, &mut local_hub));
         while let Some(id) = local_hub.hub.pop_evicted() {
             host.count_event("server_subscriber_evicted");
             self.clients.close_connection(host, id);

@@ -83,8 +83,7 @@ fn known_issue_backup_redirects_read_only_scripts_before_the_finalization() {
 }
 
 #[test]
-#[should_panic(expected = "the write has no event")]
-fn known_issue_write_right_after_config_set_at_a_server_has_no_event() {
+fn write_right_after_config_set_at_a_server_has_its_event() {
     let mut script = Script::start_cluster(1, |_| {});
     let [primary, backup, _] = script.get_members();
     let [writer, subscriber, operator] = [primary, backup, backup].map(|server| script.open_session(server));
@@ -97,8 +96,7 @@ fn known_issue_write_right_after_config_set_at_a_server_has_no_event() {
 }
 
 #[test]
-#[should_panic(expected = "the flush fails after the correction")]
-fn known_issue_flush_fails_after_the_correction_of_clocks_that_were_ahead() {
+fn flush_succeeds_after_the_correction_of_clocks_that_were_ahead() {
     let mut script = Script::start_cluster(1, |_| {});
     script.simulation.ignore_histories();
     for (offset_ms, command) in [(3_600_000, "SET {s}:key 1"), (0, "FLUSHALL")] {

@@ -150,27 +150,35 @@ fn planned_change_loses_no_message_although_the_managers_are_slow() {
 }
 
 #[test]
-#[should_panic(expected = "acknowledged messages are lost")]
-fn known_issue_planned_change_loses_messages_whose_commit_takes_seconds() {
-    let script = &mut Script::start_cluster(1, |plan| {
-        plan.topology.server_count = 4;
-        (plan.tuning.min_failure_timeout_ms, plan.tuning.max_failure_timeout_ms) = (3_000, 3_000);
-    });
-    script.simulation.start_pubsub(1).unwrap();
-    let (start_time, primary) = (script.simulation.world.now, script.get_primary());
-    script.inject_fault(&script.list_members(), FaultKind::SlowDiskMs(700), 5_000);
-    script.run_for(100);
-    script.inject_fault(&[primary], FaultKind::Shutdown, 30_000);
-    script.wait_until(|script| script.get_primary() != primary);
-    script.run_for(5_000);
-    let end_time = script.simulation.world.now;
-    script.run_for(500);
-    // A subscriber that is disconnected knows that it may have missed messages.
-    assert_eq!(script.simulation.get_hub_eviction_count(), 0);
-    script
-        .simulation
-        .check_hub_completeness(start_time..end_time)
-        .expect("a connected subscriber has missed a message");
+fn planned_change_that_loses_messages_disconnects_their_subscriber() {
+    for (fault, slow_machines, delay_ms) in [
+        (FaultKind::Shutdown, None, 700),
+        (FaultKind::Drain, None, 700),
+        (FaultKind::Shutdown, Some(MANAGERS), 2_000),
+    ] {
+        let script = &mut Script::start_cluster(1, |plan| {
+            plan.topology.server_count = 4;
+            (plan.tuning.min_failure_timeout_ms, plan.tuning.max_failure_timeout_ms) = (3_000, 3_000);
+        });
+        script.simulation.start_pubsub(1).unwrap();
+        let (start_time, primary) = (script.simulation.world.now, script.get_primary());
+        let slow_machines = slow_machines.map_or_else(|| script.list_members(), Vec::from);
+        script.inject_fault(&slow_machines, FaultKind::SlowDiskMs(delay_ms), 5_000);
+        script.run_for(100);
+        script.inject_fault(&[primary], fault, 30_000);
+        script.wait_until(|script| script.get_primary() != primary);
+        script.run_for(5_000);
+        let end_time = script.simulation.world.now;
+        script.run_for(500);
+        // A subscriber that is disconnected knows that it may have missed messages.
+        if script.simulation.get_hub_eviction_count() == 0 {
+            script
+                .simulation
+                .check_hub_completeness(start_time..end_time)
+                .expect("a connected subscriber has missed a message");
+        }
+        script.simulation.finish_pubsub().unwrap();
+    }
 }
 
 #[test]

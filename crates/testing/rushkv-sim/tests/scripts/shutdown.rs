@@ -120,3 +120,25 @@ fn primary_that_cannot_hand_over_waits_for_a_silence_only_once_in_a_long_pipelin
         assert!(reply == "TRYAGAIN" || reply == "TIMEDOUT", "{reply}");
     }
 }
+
+#[test]
+#[should_panic(expected = "the request in flight has no reply")]
+fn known_issue_request_in_flight_at_a_stop_gets_a_connection_error() {
+    let mut script = Script::start_cluster(1, |_| {});
+    let (primary, client) = (script.get_primary(), script.simulation.operator.endpoint);
+    let session = script.open_session(primary);
+    assert_eq!(script.execute_in_session(session, "PING"), "PONG");
+    script.impair_link(&[client], &[primary], LinkEffect::DelayMs(100), 10_000);
+    script.inject_fault(&[primary], FaultKind::Shutdown, 20_000);
+    while !is_closed(&script, session) {
+        script.send_lines(session, "PING");
+        script.wait_until(|script| {
+            is_closed(script, session) || !script.simulation.operator.sessions[&session].0.is_empty()
+        });
+        assert!(
+            !script.simulation.operator.sessions[&session].0.is_empty(),
+            "the request in flight has no reply"
+        );
+        assert_eq!(script.read_session_text(session), "PONG");
+    }
+}

@@ -135,8 +135,7 @@ impl Server {
             Action::PubSub(command) => crate::pubsub::run_hub_command(self, call, command)?,
             Action::SetEventFlags(event_flags) => {
                 self.check_role(call.caller.identity, crate::UserRole::Admin, "config|set")?;
-                self.settings.event_flags = event_flags;
-                call.writer.write_ok();
+                self.set_event_flags(call, event_flags);
             }
             Action::PermitBackupReads => cluster::restrict_backup_reads(&mut self.get_caller(call).session),
             Action::DescribeClient => {

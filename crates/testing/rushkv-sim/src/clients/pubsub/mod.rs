@@ -432,12 +432,16 @@ impl Simulation {
         })
     }
 
-    /// Checks that delivery has resumed and that the hub has never evicted its subscriber, and closes all connections.
+    /// Checks that delivery has resumed and that the hub has evicted its subscriber only for abandoned messages, and closes all connections.
     pub fn finish_pubsub(&mut self) -> Result<(), Violation> {
         self.set_publishers_paused(false);
         self.wait_for_messages(usize::MAX)?;
-        if let eviction_count @ 1.. = self.get_hub_eviction_count() {
-            let message = format!("the hub has evicted its subscriber {eviction_count} times, expected 0");
+        let max_count = self.world.probe_counts.get("server_pubsub_messages_abandoned").copied().unwrap_or(0);
+        let eviction_count = self.get_hub_eviction_count();
+        if eviction_count > max_count {
+            let message = format!(
+                "the hub has evicted its subscriber {eviction_count} times, expected at most {max_count}"
+            );
             return Err(create_violation(ViolationKind::Availability, message));
         }
         if let Some(load) = self.pubsub.take() {
