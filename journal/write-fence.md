@@ -78,7 +78,7 @@ These were judged by reasoning, and not built.
 | Case | Option | Why it fails |
 |---|---|---|
 | A backlog of 256 KiB | A late write is refused only if another connection has written its slot since the deadline | On a busy cluster every slot has, so bulk loads fail again. A table by key would add work to each write |
-| The same | A deadline for a large write that is alone in its flow | A value whose transfer takes 1 to 1.5 s would never succeed, and a backlog stays open |
+| The same | A deadline for a large write that is alone in its flow | A value whose transfer takes 1 to 1.5 s would never succeed, and a backlog stays open. [Built later](bugs/0.5.0-large-write-has-no-deadline.md) despite that |
 | The same | The primary extends the deadline with each reply that it sends | A reply that the network delays extends the deadline at the primary, and not at the client |
 | A closed client of a stalled proxy, and a write elsewhere | Refuse after any stall of 200 ms | It drops the writes of clients that send and close, and a shorter stall still passes |
 | The same | The proxy asks the primary for the idle time of each slot, like a forwarding server | It needs a new request, and a busy slot always refuses. This is the option to build next |

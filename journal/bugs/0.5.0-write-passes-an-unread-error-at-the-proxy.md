@@ -5,8 +5,9 @@
   hid this race, so every case in which the output could not pause was a wrong answer.
 - **Fix:** one rule, which needs no pause. The slot is released when the proxy observes that the error has been read, and then that no input is left. Withholding the last byte of the output only spares a
   retry its refusal, so it has no size limit, and omitting it is safe. This deleted the pause within the error, its exceptions and the flag for drained input.
-- **Also,** by reading and without a test: a slot was marked when the error of a batch arrived, but the steps of an early error fail only with the result of its predecessor. It is now marked when they fail.
-- **Tests:** `write_fails_behind_an_unread_error_whatever_lies_between_them`, `test_write_fails_behind_an_unread_error_that_a_scan_follows`.
+- **Also,** by reading: a slot was marked when the error of a batch arrived, but the steps of an early error fail only with the result of its predecessor. It is now marked when they fail.
+- **Tests:** `write_fails_behind_an_unread_error_whatever_lies_between_them`, `test_write_fails_behind_an_unread_error_that_a_scan_follows`,
+  `write_fails_behind_an_unread_error_that_has_preceded_the_result_of_an_earlier_batch`.
 - **Cost:** the last byte waits for the client's delayed acknowledgment, 40 ms on Linux, now also for a remote client. A retry is refused once if it is sent while a blocking command or another exclusive one has no reply.
 - **Open:** a tester (a model) showed that a client with `MSG_PEEK` or `SO_RCVLOWAT` never gets the withheld byte. A time limit would be safe, but would refuse the retry of a client that reads later than that.
 

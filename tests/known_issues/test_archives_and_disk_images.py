@@ -135,7 +135,6 @@ class ArchiveTest(ClusterTestCase):
 
 
 class RollbackTest(ClusterTestCase):
-    @known_issue("the proxy has kept its old routes", depends_on_race=True)
     def test_proxy_serves_after_a_rollback_of_the_whole_cluster(self) -> None:
         cluster, keys = self.start_cluster(6), list_partition_keys(6)
         with keep_cluster_stopped(cluster):

@@ -43,18 +43,15 @@ class HalfClosedClientTest(unittest.TestCase):
             return b"initial"
         return self.later.execute_command("GET", "key")
 
-    @known_issue(OVERWRITE_MESSAGE, depends_on_race=True)
     def test_write_does_not_follow_a_later_flush(self) -> None:
         value = self.execute_in_order([*[SLOW_READ] * 4, ("SET", "key", "earlier")], [("FLUSHALL",)])
         self.assertNotEqual(value, b"earlier", OVERWRITE_MESSAGE)
 
-    @known_issue(OVERWRITE_MESSAGE, depends_on_race=True)
     def test_write_does_not_follow_the_later_end_of_an_open_transaction(self) -> None:
         self.later.execute_pipeline([("MULTI",), ("SET", "key", "later")])
         value = self.execute_in_order([*PARSING_DELAY, ("SET", "key", "earlier")], [("EXEC",)])
         self.assertNotEqual(value, b"earlier", OVERWRITE_MESSAGE)
 
-    @known_issue(OVERWRITE_MESSAGE, depends_on_race=True)
     def test_watched_transaction_does_not_follow_a_later_write(self) -> None:
         self.earlier.execute_command("WATCH", "{key}:watched")
         commands: list[Command] = [*[SLOW_READ] * 4, ("MULTI",), ("SET", "key", "earlier"), ("EXEC",)]

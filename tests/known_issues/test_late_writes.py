@@ -15,6 +15,7 @@ class LateWriteTest(unittest.TestCase):
     def setUp(self) -> None:
         cluster = self.enterContext(DevCluster(3, 1, [*SERVER_OPTIONS, "--server-option=memory=1GiB"]))
         cluster.wait_until_healthy()
+        self.cluster = cluster
         self.proxy = self.enterContext(cluster.run_proxy())
         self.primary_address = cluster.fetch_primary("key").address
         addresses = self.proxy.address, self.primary_address
@@ -100,6 +101,18 @@ class LateWriteTest(unittest.TestCase):
             )
 
     def test_read_does_not_pass_an_uncertain_script_that_is_running(self) -> None:
+        self.check_read_during_uncertain_script(self.direct)
+
+    @known_issue("the uncertain script has taken effect after a read", depends_on_race=True)
+    def test_hedged_read_does_not_pass_an_uncertain_script_that_is_running(self) -> None:
+        address = self.enterContext(self.cluster.run_proxy()).address
+        reader = self.enterContext(contextlib.closing(Connection(address)))
+        # Hedges need a budget, and connections to the backups.
+        for _ in range(200):
+            reader.execute_command("GET", "key")
+        self.check_read_during_uncertain_script(reader)
+
+    def check_read_during_uncertain_script(self, reader: Connection) -> None:
         loop = "for index = 1, ARGV[1] do tostring(index + 0.5) end"
         start_time = time.monotonic()
         self.direct.execute_command("EVAL_RO", loop, 1, "key", 300_000)
@@ -107,7 +120,7 @@ class LateWriteTest(unittest.TestCase):
         iteration_count = int(300_000 * 2.5 / (time.monotonic() - start_time))
         source = f"{loop} return redis.call('SET', KEYS[1], 'script')"
         reply = self.proxied.execute_command("EVAL", source, 1, "key", iteration_count)
-        first_value = self.direct.execute_command("GET", "key")
+        first_value = reader.execute_command("GET", "key")
         time.sleep(3)
         values = first_value, self.direct.execute_command("GET", "key")
         self.assertFalse(

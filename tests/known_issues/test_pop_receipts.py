@@ -2,12 +2,14 @@
 
 import contextlib
 import socket
+import ssl
 import struct
 import tempfile
 import time
 import unittest
 from datetime import UTC, datetime
 from pathlib import Path
+from unittest.mock import patch
 
 from connection import Connection
 from dev_cluster import DevCluster, wait_until
@@ -28,6 +30,20 @@ class PopReceiptTest(unittest.TestCase):
         cluster.wait_until_healthy()
         address = self.enterContext(cluster.run_proxy("--reply-timeout=15000")).address
         return cluster, self.enterContext(contextlib.closing(Connection(address)))
+
+    def test_pop_before_quit_over_tls_leaves_no_dead_letter(self) -> None:
+        cluster = self.enterContext(DevCluster(3, 1, SERVER_OPTIONS, is_secure=True))
+        address = self.enterContext(cluster.run_proxy("--reply-timeout=15000")).address
+        context = ssl.create_default_context(cafile=cluster.secrets / "node/ca.pem")
+        context.check_hostname = False
+        password = (cluster.secrets / "clients/default/password").read_text().strip()
+        self.enterContext(patch.multiple(Connection, tls_context=context, password=password))
+        connection = self.enterContext(contextlib.closing(Connection(address)))
+        self.assertEqual(connection.execute_command("RPUSH", QUEUE, *range(10)), 10)
+        for _ in range(10):
+            with contextlib.closing(Connection(address)) as consumer:
+                self.assertIsInstance(consumer.execute_pipeline([("BLPOP", QUEUE, 0), ("QUIT",)])[0], list)
+        self.assertEqual(count_copies(connection), 0, "delivered items are dead letters")
 
     def test_undelivered_item_of_a_conditional_pop_is_kept(self) -> None:
         cluster, connection = self.start_cluster()

@@ -27,7 +27,6 @@ class ProxyTimeoutTest(unittest.TestCase):
             self.enterContext(server.keep_frozen())
         time.sleep(0.1)
 
-    @known_issue("the uncertain transaction has taken effect after a read", depends_on_race=True)
     def test_read_at_a_server_does_not_pass_a_large_uncertain_transaction(self) -> None:
         direct = self.open_connection(self.cluster.fetch_primary("key").address)
         loop = "for index = 1, ARGV[1] do tostring(index + 0.5) end"

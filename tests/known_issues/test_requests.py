@@ -84,9 +84,14 @@ class RequestTest(unittest.TestCase):
         reply = connection.execute_pipeline([("MULTI",), *calls, ("EXEC",)])[-1]
         self.assertNotIn("exceeds the limit", str(reply), "the transaction is refused")
 
-    @known_issue("the transaction is refused")
     def test_proxy_executes_a_transaction_with_a_script_without_keys(self) -> None:
         commands: list[Command] = [("MULTI",), ("SET", "key", 1), ("EVAL", "return 1", 0), ("EXEC",)]
+        reply = self.connect_proxy(self.start_cluster()).execute_pipeline(commands)[-1]
+        self.assertEqual(reply, [b"OK", 1])
+
+    @known_issue("the transaction is refused")
+    def test_proxy_executes_a_transaction_that_has_only_a_script_without_keys(self) -> None:
+        commands: list[Command] = [("MULTI",), ("EVAL", "return 1", 0), ("EXEC",)]
         reply = self.connect_proxy(self.start_cluster()).execute_pipeline(commands)[-1]
         self.assertNotIn("needs at least one key", str(reply), "the transaction is refused")
 

@@ -131,8 +131,8 @@ class SlowLinkTest(unittest.TestCase):
         result = connection.execute_command("GET", "key")
         self.assertNotEqual(result, b"earlier", "the write of the failed restore has changed the result")
 
-    @known_issue("the uncertain write has overwritten a later one")
-    def test_uncertain_large_write_of_a_proxy_does_not_pass_a_write_of_another_proxy(self) -> None:
+    def check_uncertain_large_writes(self, write_count: int) -> None:
+        """Holds a pipeline of `write_count` large writes in the relay while another proxy writes their key."""
         cluster, release = self.start_relayed_cluster(), threading.Event()
         self.addCleanup(release.set)
         addresses = [self.enterContext(cluster.run_proxy()).address for _ in range(2)]
@@ -141,12 +141,19 @@ class SlowLinkTest(unittest.TestCase):
         self.enterContext(
             patch.object(self, "delay_data", lambda data: b"earlier" in data and release.wait())
         )
-        first.execute_command("SET", "key", "earlier" * 50_000)
+        first.execute_pipeline([("SET", key, "earlier" * 50_000) for key in ("other", "key")[-write_count:]])
         wait_until(lambda: second.execute_command("SET", "key", "later") == b"OK", "the later write")
         release.set()
         time.sleep(1)
         size = second.execute_command("STRLEN", "key")
         self.assertNotEqual(size, 350_000, "the uncertain write has overwritten a later one")
+
+    def test_uncertain_large_write_of_a_proxy_does_not_pass_a_write_of_another_proxy(self) -> None:
+        self.check_uncertain_large_writes(1)
+
+    @known_issue("the uncertain write has overwritten a later one", depends_on_race=True)
+    def test_uncertain_write_behind_a_large_one_does_not_pass_a_write_of_another_proxy(self) -> None:
+        self.check_uncertain_large_writes(2)
 
     @known_issue("has passed the error")
     def test_write_of_a_remote_client_of_the_proxy_fails_behind_an_unread_error(self) -> None:

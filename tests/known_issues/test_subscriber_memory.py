@@ -6,7 +6,6 @@ import unittest
 
 from connection import Connection
 from dev_cluster import DevCluster
-from known_issue import known_issue
 from test_memory import read_peak_mib
 from test_requests import SERVER_OPTIONS
 
@@ -15,7 +14,6 @@ THREAD_COUNT = 4
 
 
 class SubscriberMemoryTest(unittest.TestCase):
-    @known_issue("exceeds the limit", depends_on_race=True)
     def test_subscribers_that_do_not_read_stay_within_the_limit_of_the_proxy(self) -> None:
         cluster = self.enterContext(DevCluster(3, 1, SERVER_OPTIONS))
         cluster.wait_until_healthy()

@@ -4,6 +4,8 @@ import contextlib
 import subprocess
 import time
 import unittest
+from collections.abc import Callable
+from typing import Any
 
 from connection import Connection
 from dev_cluster import DevCluster, run_process, wait_until
@@ -17,8 +19,15 @@ class SwitchoverTest(unittest.TestCase):
     def open_connection(self, address: str) -> Connection:
         return self.enterContext(contextlib.closing(Connection(address)))
 
-    @known_issue("the subscriber has missed the message", depends_on_race=True)
     def test_first_subscription_gets_messages_although_the_former_cluster_is_slow(self) -> None:
+        self.check_first_subscription(lambda cluster: cluster.servers, 0.8)
+
+    @known_issue("the subscriber has missed the message", depends_on_race=True)
+    def test_first_subscription_gets_messages_although_the_former_primary_is_frozen(self) -> None:
+        self.check_first_subscription(lambda cluster: [cluster.fetch_primary("news")], 2.5)
+
+    def check_first_subscription(self, list_servers: Callable[[DevCluster], list[Any]], delay: float) -> None:
+        """Subscribes while the result of `list_servers` for the former cluster is frozen for `delay` seconds."""
         former, active = (self.enterContext(DevCluster(3, 1, SERVER_OPTIONS)) for _ in range(2))
         for cluster in (former, active):
             cluster.wait_until_healthy()
@@ -35,11 +44,11 @@ class SwitchoverTest(unittest.TestCase):
             wait_until(try_switchover, "a switchover")
         execute_until_success(publisher, "PUBLISH", "news", "first")
         with contextlib.ExitStack() as stack:
-            for server in former.servers:
+            for server in list_servers(former):
                 stack.enter_context(server.keep_frozen())
             time.sleep(0.1)
             subscriber.send_commands([("SUBSCRIBE", "news")])
-            time.sleep(0.8)
+            time.sleep(delay)
         is_confirmed, message = False, None
         subscriber.socket.settimeout(5)
         with contextlib.suppress(OSError):

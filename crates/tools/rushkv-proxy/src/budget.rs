@@ -60,6 +60,8 @@ pub struct SharedBudget {
     used_bytes: AtomicIsize,
     /// The sum of [`MemoryAccount::set_backlog_bytes`].
     backlog_bytes: AtomicUsize,
+    /// The sum of [`MemoryAccount::try_acquire_request_reserve`].
+    reserve_bytes: AtomicUsize,
     connections: Mutex<Connections>,
     /// When to close the largest connections, if connections are waiting for memory.
     admission_deadline: Mutex<Option<Instant>>,
@@ -81,6 +83,7 @@ impl SharedBudget {
             limit_bytes,
             used_bytes: AtomicIsize::new(0),
             backlog_bytes: AtomicUsize::new(0),
+            reserve_bytes: AtomicUsize::new(0),
             connections: Mutex::default(),
             admission_deadline: Mutex::default(),
             spare_memory: Notify::new(),
@@ -128,6 +131,7 @@ impl MemoryBudget {
             id,
             charge: charge.clone(),
             backlog_bytes: Cell::new(0),
+            reserve_bytes: Cell::new(0),
         });
         let task = tokio::task::spawn_local(task).abort_handle();
         lock_mutex(&self.shared.connections).insert(id, (charge, task));
@@ -221,6 +225,7 @@ pub struct MemoryAccount {
     id: u64,
     charge: Arc<Charge>,
     backlog_bytes: Cell<usize>,
+    reserve_bytes: Cell<usize>,
 }
 
 impl MemoryAccount {
@@ -257,6 +262,33 @@ impl MemoryAccount {
             Pressure::High if is_draining() => 0,
             Pressure::High => self.get_memory().get_spare_bytes(3, 4),
             _ => usize::MAX,
+        }
+    }
+
+    /// Returns the spare memory for a transfer that must advance under high pressure. Other replies leave an eighth of the budget for it.
+    pub fn get_reserve_room(&self) -> usize {
+        self.get_memory().get_spare_bytes(7, 8)
+    }
+
+    /// Returns whether a request may take `byte_count` bytes of [`Self::get_reserve_room`]. Several requests share an eighth of the budget,
+    /// so that they cannot keep the pressure high. The caller holds [`Self::lock_large_charges`].
+    pub fn try_acquire_request_reserve(&self, byte_count: usize) -> bool {
+        let shared = &self.budget.shared;
+        let used_bytes = shared.reserve_bytes.load(Relaxed);
+        let has_room = byte_count <= self.get_reserve_room()
+            && (used_bytes == self.reserve_bytes.get() || used_bytes + byte_count <= shared.limit_bytes / 8);
+        if has_room {
+            shared.reserve_bytes.fetch_add(byte_count, Relaxed);
+            self.reserve_bytes.update(|bytes| bytes + byte_count);
+        }
+        has_room
+    }
+
+    /// Ends the share of [`Self::try_acquire_request_reserve`], if there is one.
+    #[inline]
+    pub fn release_request_reserve(&self) {
+        if let byte_count @ 1.. = self.reserve_bytes.take() {
+            self.budget.shared.reserve_bytes.fetch_sub(byte_count, Relaxed);
         }
     }
 
@@ -341,6 +373,7 @@ impl Drop for MemoryAccount {
     fn drop(&mut self) {
         self.budget.replace_charge(&self.charge, CLOSED);
         self.set_backlog_bytes(0);
+        self.release_request_reserve();
         lock_mutex(&self.budget.shared.connections).remove(&self.id);
         self.budget.connection_count.update(|count| count - 1);
     }

@@ -25,10 +25,11 @@ use super::admission::Admission;
 use super::blocking::{BlockingPhase, InputState, STOPPING_ERROR};
 use super::budget::{MemoryAccount, Usage};
 use super::input_monitor::InputMonitor;
+use super::memory_turns::{InputGrowth, REPLY_PERMIT, Turn};
 use super::pauses::{detect_recent_pause, detect_recent_stop};
 use super::pipeline_duration::PipelineDuration;
 use super::session::{Dispatch, Session};
-use super::socket::{CHUNK_BYTES, LINGER_TIMEOUT, Socket};
+use super::socket::{CHUNK_BYTES, LINGER_TIMEOUT, SMALL_TRANSFER_BYTES, Socket};
 use super::stop_signal::{StopListener, StopSignal};
 use super::tcp_state::TcpState;
 use super::unfinished_writes::WRITE_CHECK_INTERVAL;
@@ -56,9 +57,7 @@ const BACKLOG_SILENCE_TIMEOUT: Duration = Duration::from_millis(50);
 const BACKLOG_TIMEOUT: Duration = Duration::from_millis(300);
 /// The memory that is charged for each argument of an exclusive request, beside its bytes.
 const ARGUMENT_BYTES: usize = size_of::<&[u8]>();
-/// The size up to which a request, or the oldest reply, never waits for memory. Every connection may hold it at once.
-const SMALL_TRANSFER_BYTES: usize = 4 << 10;
-/// A larger request waits for memory for as long as the pressure is high.
+/// Under high pressure, a larger request needs [`MemoryAccount::try_acquire_request_reserve`].
 const MEDIUM_REQUEST_BYTES: usize = 1 << 20;
 
 /// The limits at which a connection gets backpressure.
@@ -136,8 +135,11 @@ struct Connection<Stream> {
     socket: Socket<Stream>,
     parser: RequestParser,
     account: MemoryAccount,
-    /// Whether the connection may receive the rest of a large request, and is charged for it and its copy in advance.
-    has_input_grant: bool,
+    /// The size up to which the connection may receive a large request, or 0. It is charged for that and its copy in advance.
+    granted_bytes: usize,
+    input_growth: InputGrowth,
+    /// The turn to complete a merged reply.
+    reply_turn: Turn,
     /// Whether the last attempt to read filled its buffer, so that the socket probably holds more requests.
     has_unread_input: bool,
     /// Whether the clock of a server has been read since the end of the input.
@@ -178,7 +180,9 @@ pub async fn serve_connection(
         parser,
         session,
         account,
-        has_input_grant: false,
+        granted_bytes: 0,
+        input_growth: InputGrowth::default(),
+        reply_turn: Turn::Absent,
         has_unread_input: false,
         has_compared_clocks: false,
         authentication_timer: AuthenticationTimer::default(),
@@ -196,7 +200,8 @@ pub async fn serve_connection(
     };
     let result = connection.serve_requests().await;
     // This records the loss of an open watch, which must precede the reconnect that the close causes.
-    drop(connection.session);
+    drop((connection.session, connection.input_growth, connection.reply_turn));
+    connection.account.release_request_reserve();
     // A reset could destroy the error that an evicted subscriber has got.
     if result.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::ConnectionAborted) {
         drop(connection.stop_listener);
@@ -205,12 +210,15 @@ pub async fn serve_connection(
     }
     result?;
     let awaits_delivery = connection.is_stopping && !connection.socket.is_output_delivered()?;
+    // A client that closes before it has read the end of a TLS stream sends a reset instead of the acknowledgment.
+    if connection.socket.output.unwritten_pops.has_written_pop() {
+        let confirmation = timeout(POP_ACKNOWLEDGMENT_TIMEOUT, connection.socket.confirm_delivery(true));
+        Box::pin(confirmation).await.unwrap_or(Ok(()))?;
+    }
     connection.socket.shut_down_output().await?;
-    // Only the exit waits for the acknowledgment. A busy client sends that with its next request, which would get no reply.
+    // Otherwise only the exit waits for the acknowledgment. A busy client sends that with its next request, which would get no reply.
     if awaits_delivery {
         connection.socket.confirm_delivery(true).await?;
-    } else if connection.socket.output.unwritten_pops.has_written_pop() {
-        Box::pin(timeout(POP_ACKNOWLEDGMENT_TIMEOUT, connection.socket.confirm_delivery(true))).await??;
     }
     // After the exit, the next request would cause a reset, which destroys the replies that the client has not read.
     connection
@@ -250,6 +258,7 @@ impl<Stream: AsyncRead + AsyncWrite + Unpin> Connection<Stream> {
                 self.session.watches.end_watch();
             }
             if let Stop::Exclusive(request) = stop {
+                (self.input_growth, self.reply_turn) = Default::default();
                 // Boxing the rare path keeps the future of an idle connection small.
                 Box::pin(self.execute_exclusive_request(&request)).await?;
                 if request.can_block {
@@ -261,20 +270,14 @@ impl<Stream: AsyncRead + AsyncWrite + Unpin> Connection<Stream> {
                 continue;
             }
             self.session.requests.set_reading_ahead(self.has_unread_input && stop == Stop::NeedsInput);
-            let is_request_large =
-                stop == Stop::NeedsInput && self.parser.get_expected_bytes() > SMALL_TRANSFER_BYTES;
-            self.has_input_grant &= is_request_large;
+            let request_bytes = if stop == Stop::NeedsInput { self.parser.get_expected_bytes() } else { 0 };
+            self.granted_bytes = self.granted_bytes.min(request_bytes);
             let has_reply_memory = self.send_requests();
             if self.is_finished(&stop)? {
                 return Ok(());
             }
             let input_bytes = self.socket.input.get_bytes().len();
-            if is_request_large && !self.has_input_grant && self.may_grant_input() {
-                let _guard = self.account.lock_large_charges();
-                self.has_input_grant = self.may_grant_input();
-                self.update_charge();
-            }
-            let has_input_memory = !is_request_large || self.has_input_grant;
+            let has_input_memory = self.update_input_grant(request_bytes, now);
             let has_input_room = match stop {
                 Stop::NeedsInput => has_input_memory,
                 _ if self.socket.is_write_blocked => input_bytes < limits.blocked_input_bytes,
@@ -283,10 +286,11 @@ impl<Stream: AsyncRead + AsyncWrite + Unpin> Connection<Stream> {
             if !has_input_room {
                 self.admission.record_pause(now);
             }
-            self.socket.max_read_bytes = if self.has_input_grant { CHUNK_BYTES } else { limits.read_bytes };
+            self.socket.max_read_bytes = if self.granted_bytes > 0 { CHUNK_BYTES } else { limits.read_bytes };
             let should_read = has_input_room && !self.session.is_closing && !self.socket.input.is_closed;
-            let is_throttled = stop == Stop::Backpressure && pressure == Pressure::High;
-            let needs_memory = is_throttled || !has_reply_memory || !has_input_memory;
+            let is_throttled =
+                (stop == Stop::Backpressure || !has_input_memory) && pressure == Pressure::High;
+            let needs_memory = is_throttled || !has_reply_memory;
             // Neither a call nor the client may wake this connection again.
             let needs_timer = !has_reply_memory
                 || !has_input_memory
@@ -296,14 +300,51 @@ impl<Stream: AsyncRead + AsyncWrite + Unpin> Connection<Stream> {
         }
     }
 
-    /// Records whether the client has left, so that later writes must wait for its unfinished ones.
+    /// Returns whether the unfinished writes advance only once the client reads.
+    fn is_waiting_for_reader(&self) -> bool {
+        self.socket.is_write_blocked && !self.session.requests.has_unfinished_batches()
+    }
+
+    /// Records that the client has left, if it has, so that later writes must wait for its unfinished ones.
     fn update_client_presence(&mut self) {
-        // A client that has closed would answer its replies with a reset. One that reads late must not delay the others.
-        if self.socket.is_write_blocked {
-            self.session.requests.unfinished_writes.withdraw_writes(self.session.state.id);
-        } else if self.socket.input.is_closed || self.has_compared_clocks {
+        if (self.socket.input.is_closed || self.has_compared_clocks) && !self.is_waiting_for_reader() {
             self.session.requests.unfinished_writes.record_input_end();
         }
+    }
+
+    /// Returns whether the connection has the memory to receive more of its incomplete request, which has at least `request_bytes`.
+    fn update_input_grant(&mut self, request_bytes: usize, now: Instant) -> bool {
+        let queued_bytes =
+            self.session.state.transaction.as_ref().map_or(0, |queue| queue.get_frames().len());
+        let (total_bytes, growth) = (queued_bytes + request_bytes, &mut self.input_growth);
+        growth.update_turn(total_bytes, now);
+        let needs_grant = request_bytes > SMALL_TRANSFER_BYTES && self.granted_bytes == 0;
+        let has_started = self.granted_bytes > 0 || queued_bytes > 0 && request_bytes > 0;
+        let is_growing = has_started && growth.needs_admission(total_bytes);
+        // The reserve covers a request until its reply.
+        if !growth.turn.is_running()
+            && (needs_grant
+                || is_growing
+                || self.granted_bytes + self.session.requests.get_request_bytes() <= CHUNK_BYTES)
+        {
+            self.account.release_request_reserve();
+        }
+        if !needs_grant && !is_growing {
+            return true;
+        }
+        let _guard = self.account.lock_large_charges();
+        let has_memory = match is_growing {
+            true => self.input_growth.admit_growth(total_bytes, &self.account),
+            false => self.may_grant_input() || self.account.try_acquire_request_reserve(2 * request_bytes),
+        };
+        if has_memory {
+            self.granted_bytes = request_bytes;
+            if queued_bytes == 0 {
+                self.input_growth.admitted_bytes = request_bytes;
+            }
+            self.update_charge();
+        }
+        has_memory
     }
 
     /// Returns whether the incomplete request has room. One of medium size may use the memory of replies, whose readers can keep the
@@ -317,9 +358,11 @@ impl<Stream: AsyncRead + AsyncWrite + Unpin> Connection<Stream> {
 
     /// Returns whether the connection should observe further input behind its `input_bytes`, which it cannot execute yet.
     fn should_read_ahead(&self, input_bytes: usize, now: Instant) -> bool {
-        (input_bytes < self.admission.input.get_read_ahead_bytes(now)
-            || self.pipeline_duration.needs_read_ahead(now) && self.has_pipeline_timeout())
-            && self.account.permits_observation()
+        // The end of a short pipeline tells the later writes of other connections to wait.
+        input_bytes < SMALL_TRANSFER_BYTES && !self.session.requests.unfinished_writes.is_empty()
+            || (input_bytes < self.admission.input.get_read_ahead_bytes(now)
+                || self.pipeline_duration.needs_read_ahead(now) && self.has_pipeline_timeout())
+                && self.account.permits_observation()
     }
 
     /// Returns whether the client has all replies before an unanswered request, and none has been discarded since the last call.
@@ -429,6 +472,9 @@ impl<Stream: AsyncRead + AsyncWrite + Unpin> Connection<Stream> {
             self.session
                 .write_order
                 .record_input_end(self.socket.tcp_state.measure_input_age(), read_clock());
+            // The comparison may wait for stalled servers.
+            self.update_client_presence();
+            self.session.requests.update_writes(self.session.state.id);
         }
         // Boxing the rare path keeps the future of an idle connection small.
         if self.is_wait_unlimited && self.has_reply_timeout_elapsed(read_clock())
@@ -496,6 +542,7 @@ impl<Stream: AsyncRead + AsyncWrite + Unpin> Connection<Stream> {
         }
         if std::mem::take(&mut self.session.requests.has_new_write) {
             self.resend_risk.record_write();
+            self.session.has_pipelined_write = true;
         }
         if let Some(client) = &mut self.session.client {
             let requests = &self.session.requests;
@@ -529,14 +576,28 @@ impl<Stream: AsyncRead + AsyncWrite + Unpin> Connection<Stream> {
 
     /// Sends the calls whose replies have room, and charges those. Returns false if the oldest request waits for spare memory.
     fn send_requests(&mut self) -> bool {
-        let _guard =
+        let guard =
             self.session.requests.may_reserve_large_reply().then(|| self.account.lock_large_charges());
         let Limits { pipeline_bytes: total_bytes, output_bytes, .. } = self.get_limits();
-        let oldest_bytes = self.account.get_max_reply_bytes().max(SMALL_TRANSFER_BYTES);
-        self.session.requests.update_writes(self.session.state.id);
+        let has_large_parts = self.session.requests.get_part_bytes() > SMALL_TRANSFER_BYTES;
+        let oldest_bytes = if has_large_parts && self.account.get_pressure() == Pressure::High {
+            self.reply_turn.expire_turn(read_clock());
+            if self.reply_turn.request_turn(&REPLY_PERMIT) { self.account.get_reserve_room() } else { 0 }
+        } else {
+            self.reply_turn = Turn::Absent;
+            self.account.get_max_reply_bytes()
+        };
+        let oldest_bytes = oldest_bytes.max(SMALL_TRANSFER_BYTES);
         let has_memory = self.socket.output.get_byte_count() >= output_bytes
             || self.session.send_requests(ReplyAllowance { total_bytes, oldest_bytes });
         self.update_charge();
+        drop(guard);
+        // A client that reads late must not delay the others. The calls of one that has closed outlast its reset.
+        if self.is_waiting_for_reader() {
+            self.session.requests.unfinished_writes.withdraw_writes(self.session.state.id);
+        }
+        self.update_client_presence();
+        self.session.requests.update_writes(self.session.state.id);
         has_memory
     }
 
@@ -611,7 +672,9 @@ impl<Stream: AsyncRead + AsyncWrite + Unpin> Connection<Stream> {
         self.admission.record_execution(&mut session.requests, offset, stop == Stop::NeedsInput);
         self.admission.end_pass(&session.requests, request_count - shed_count, was_empty, now);
         // A grant covers one request.
-        self.has_input_grant &= offset == 0;
+        if offset > 0 {
+            self.granted_bytes = 0;
+        }
         self.socket.input.consume_bytes(offset);
         stop
     }
@@ -628,6 +691,7 @@ impl<Stream: AsyncRead + AsyncWrite + Unpin> Connection<Stream> {
         let reply_offset = self.socket.output.get_end_offset();
         let subscriber =
             self.session.attachment.clone().zip(self.session.state.subscriber).filter(|_| request.can_block);
+        let mut writes = self.session.prepare_exclusive_writes(&request.frame);
         let mut execution = Box::pin(self.session.execute_exclusive_request(
             &request.frame,
             reply_offset,
@@ -637,7 +701,7 @@ impl<Stream: AsyncRead + AsyncWrite + Unpin> Connection<Stream> {
         ));
         let reply = poll_fn(|context| {
             self.authentication_timer.check_timeout(context)?;
-            _ = self.socket.poll_output(context)?;
+            writes.poll_socket(&mut self.socket, context)?;
             while let Some((attachment, subscriber)) = &subscriber
                 && attachment.poll_output(context)?
                 && !self.socket.is_write_blocked
@@ -667,6 +731,7 @@ impl<Stream: AsyncRead + AsyncWrite + Unpin> Connection<Stream> {
             result.map(io::Result::Ok)
         })
         .await?;
+        writes.finish_request()?;
         // Libraries repeat a command without a reply by themselves, but with the earlier writes of its pipeline.
         let is_withheld = !follows_write
             && reply.strip_prefix(b"-").is_some_and(|error| error.starts_with(STOPPING_ERROR.as_bytes()));
@@ -679,9 +744,13 @@ impl<Stream: AsyncRead + AsyncWrite + Unpin> Connection<Stream> {
         }
         drop((monitor, execution));
         self.session.is_closing |= is_withheld;
-        // The writes behind a wait that has timed out must not run if the client has left during it.
+        self.confirm_client_presence(phase.get(), input_state.get()).await
+    }
+
+    /// The writes behind a wait that has timed out must not run if the client has left during it.
+    async fn confirm_client_presence(&mut self, phase: BlockingPhase, state: InputState) -> io::Result<()> {
         if matches!(
-            (phase.get(), input_state.get()),
+            (phase, state),
             (BlockingPhase::Waiting, InputState::Unknown) | (_, InputState::Unreadable)
         ) {
             timeout(RESET_TIMEOUT, self.socket.confirm_delivery(false)).await.unwrap_or(Ok(()))?;
@@ -690,13 +759,12 @@ impl<Stream: AsyncRead + AsyncWrite + Unpin> Connection<Stream> {
     }
 
     fn update_charge(&self) {
-        self.account.set_backlog_bytes(if self.has_input_grant {
+        self.account.set_backlog_bytes(if self.granted_bytes > 0 {
             0
         } else {
             self.socket.input.get_bytes().len()
         });
-        let granted_bytes = if self.has_input_grant { 2 * self.parser.get_expected_bytes() } else { 0 };
-        let buffered_bytes = self.socket.input.get_memory_bytes().max(granted_bytes)
+        let buffered_bytes = self.socket.input.get_memory_bytes().max(2 * self.granted_bytes)
             + self.socket.output.get_memory_bytes()
             + self.session.get_transaction_bytes();
         let total_bytes = buffered_bytes + self.session.requests.get_memory_bytes();
@@ -738,6 +806,23 @@ impl<Stream: AsyncRead + AsyncWrite + Unpin> Connection<Stream> {
         Ok(has_progress)
     }
 
+    /// Returns the longest duration of [`Self::wait_for_progress`].
+    fn compute_check_interval(&self, output_delay: Option<Duration>, needs_timer: bool) -> Option<Duration> {
+        let check_interval = if self.is_stopping { CLOSE_CHECK_INTERVAL } else { PRESSURE_CHECK_INTERVAL };
+        let pause_interval = self.socket.output.withholds_last_byte.then(|| {
+            ((read_clock() - self.output_pause.1) / 4)
+                .clamp(MIN_PAUSE_CHECK_INTERVAL, PRESSURE_CHECK_INTERVAL)
+        });
+        let requests = &self.session.requests;
+        let write_interval =
+            (requests.unfinished_writes.may_wait() && !requests.is_empty()).then_some(WRITE_CHECK_INTERVAL);
+        let has_turn = self.input_growth.turn.needs_timer() || self.reply_turn.needs_timer();
+        write_interval
+            .or(output_delay)
+            .or(pause_interval)
+            .or((needs_timer || has_turn || self.is_stopping).then_some(check_interval))
+    }
+
     /// Waits until bytes have been transferred, a call has finished or, if `needs_memory`, there is spare memory. If
     /// `needs_timer`, it waits for at most [`PRESSURE_CHECK_INTERVAL`]. `stop` has ended the last pass.
     async fn wait_for_progress(
@@ -756,19 +841,8 @@ impl<Stream: AsyncRead + AsyncWrite + Unpin> Connection<Stream> {
         has_progress |= *stop == Stop::EndOfRound;
         let accepts_hub_output = self.accepts_hub_output();
         let mut spare_memory = needs_memory.then(|| Box::pin(self.account.wait_for_spare_memory()));
-        let check_interval = if self.is_stopping { CLOSE_CHECK_INTERVAL } else { PRESSURE_CHECK_INTERVAL };
         let output_delay = self.get_output_delay();
-        let pause_interval = self.socket.output.withholds_last_byte.then(|| {
-            ((read_clock() - self.output_pause.1) / 4)
-                .clamp(MIN_PAUSE_CHECK_INTERVAL, PRESSURE_CHECK_INTERVAL)
-        });
-        let requests = &self.session.requests;
-        let write_interval =
-            (requests.unfinished_writes.may_wait() && !requests.is_empty()).then_some(WRITE_CHECK_INTERVAL);
-        let check_interval = write_interval
-            .or(output_delay)
-            .or(pause_interval)
-            .or((needs_timer || self.is_stopping).then_some(check_interval));
+        let check_interval = self.compute_check_interval(output_delay, needs_timer);
         let mut check_timer = check_interval.map(|interval| Box::pin(sleep(interval)));
         let mut read_bytes = 0;
         poll_fn(|context| {
@@ -783,6 +857,8 @@ impl<Stream: AsyncRead + AsyncWrite + Unpin> Connection<Stream> {
             has_progress |= check_timer.as_mut().is_some_and(|timer| timer.as_mut().poll(context).is_ready());
             has_progress |=
                 self.reply_timer.as_mut().is_some_and(|timer| timer.as_mut().poll(context).is_ready());
+            has_progress |= self.input_growth.turn.poll_turn(context).is_ready()
+                | self.reply_turn.poll_turn(context).is_ready();
             has_progress |= self.stop_listener.is_stopping() != self.is_stopping;
             // The batches that have waited for more input must start if there is none.
             has_progress |= std::mem::take(&mut self.has_unread_input);
@@ -800,6 +876,7 @@ impl<Stream: AsyncRead + AsyncWrite + Unpin> Connection<Stream> {
             self.resend_risk.record_input(read_bytes, is_idle, now);
             if is_idle {
                 self.pipeline_duration = PipelineDuration::default();
+                self.session.has_pipelined_write = false;
             }
             // A client that shares its connection may never be idle.
             if is_idle || is_input_drained {

@@ -20,6 +20,8 @@ mod key_counts;
 mod keyspace;
 mod local;
 mod local_peer;
+mod memory_turns;
+mod message_memory;
 mod metrics;
 mod multi_key;
 mod pauses;
@@ -225,6 +227,7 @@ pub fn run_proxy(options: &ProxyOptions, memory_limit_bytes: Option<u64>) -> any
         allows_non_atomic: options.allow_non_atomic,
         budget: SharedBudget::new(client_buffer_bytes),
     };
+    message_memory::set_message_limit(client_buffer_bytes / 2);
     let (listener, metrics) = (bind_listener(settings.frontend.address)?, SharedMetrics::new());
     let mut senders = Vec::new();
     for thread_index in 0..thread_count {

@@ -60,6 +60,8 @@ pub struct SplitRequest {
     groups: BTreeMap<Slot, Group>,
     plans: Vec<Plan>,
     has_time: bool,
+    /// The slot in which the scripts without keys run.
+    pub script_slot: Option<Slot>,
     /// The slot of the group that has the `PUBLISH` commands of a transaction.
     publishing_slot: Option<Slot>,
     /// Whether the only group starts with a [`SessionAnnotation`], which its `command_count` omits.
@@ -109,6 +111,16 @@ impl SplitRequest {
                 command.is_write(),
                 may_span_slots,
             )?),
+            Ok(None)
+                if let Some(slot) = self.script_slot.filter(|_| command.get_script_command().is_some()) =>
+            {
+                Plan::Whole(self.append_command(
+                    slot,
+                    command.arguments,
+                    command.is_write(),
+                    may_span_slots,
+                )?)
+            }
             Ok(None) if command.spec.name == "time" => {
                 self.charge_bytes(PLAN_BYTES)?;
                 self.has_time = true;

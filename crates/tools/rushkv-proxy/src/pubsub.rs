@@ -21,6 +21,7 @@ use tokio::sync::{Notify, mpsc, watch};
 use tokio::task::{AbortHandle, spawn_local, yield_now};
 use tokio::time::{Instant, sleep_until};
 
+use super::message_memory::MessageShare;
 use super::socket::{CHUNK_BYTES, Output};
 use super::switchover::{detect_earlier_switchover, wait_for_switchover};
 
@@ -28,7 +29,9 @@ use super::switchover::{detect_earlier_switchover, wait_for_switchover};
 const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
 /// The same for a hub that has replaced one after a switchover. A later hub starts at the configured addresses again.
 const SUCCESSOR_IDLE_TIMEOUT: Duration = Duration::from_secs(600);
-/// The unsent messages of one hub take at most this much memory.
+/// The interval at which a link checks [`SharedHub::is_cluster_doubtful`].
+const DOUBT_CHECK_INTERVAL: Duration = Duration::from_millis(5);
+/// The subscriptions of one hub take at most half of this. [`MessageShare`] replaces it as the limit of the messages.
 const MAX_HUB_BYTES: usize = 128 << 20;
 
 /// The value of `notify-keyspace-events` for each user who has set it, and for the others under `None`. All threads share it.
@@ -86,6 +89,9 @@ struct Signal {
 struct SharedHub {
     hub: RefCell<Hub>,
     config: RefCell<ClientConfig>,
+    message_share: RefCell<MessageShare>,
+    /// Whether the links wait, because their cluster may be the standby.
+    is_cluster_doubtful: Cell<bool>,
     /// By connection id.
     signals: RefCell<HashMap<u64, Rc<Signal>>>,
     /// The servers of the open links.
@@ -119,6 +125,8 @@ impl Hubs {
         let shared = Rc::new(SharedHub {
             hub: RefCell::new(Hub::new(config.settings.list_known_addresses(), MAX_HUB_BYTES)),
             config: RefCell::new(config),
+            message_share: RefCell::default(),
+            is_cluster_doubtful: Cell::new(false),
             signals: RefCell::default(),
             link_addresses: RefCell::default(),
             turn_request: Notify::new(),
@@ -130,7 +138,9 @@ impl Hubs {
         spawn_local(async move {
             // A standby would confirm subscriptions and answer queries, but release no message.
             let config = hub.config.borrow().clone();
-            if let Some(active_config) = detect_earlier_switchover(&config).await {
+            let result = detect_earlier_switchover(&config).await;
+            hub.is_cluster_doubtful.set(result.is_err());
+            if let Ok(Some(active_config)) = result {
                 hub.hub.borrow_mut().set_seed_addresses(&active_config.settings.list_known_addresses());
                 hub.config.replace(active_config);
             }
@@ -146,7 +156,9 @@ impl Hubs {
     async fn follow_switchover(self, hub: Weak<SharedHub>, user_name: String) {
         let Some(config) = hub.upgrade().map(|shared| shared.config.borrow().clone()) else { return };
         let find_address = || hub.upgrade()?.link_addresses.borrow().values().next().cloned();
-        let config = wait_for_switchover(config, find_address).await;
+        let release_links =
+            || hub.upgrade().into_iter().for_each(|shared| shared.is_cluster_doubtful.set(false));
+        let config = wait_for_switchover(config, find_address, release_links).await;
         let Some(shared) = hub.upgrade() else { return };
         tracing::info!(
             user_name,
@@ -282,6 +294,8 @@ impl SharedHub {
         let (mut hub, signals) = (self.hub.borrow_mut(), self.signals.borrow());
         hub.set_event_flags(event_flags);
         let deadline = hub.advance_hub(now, transport);
+        let limit_bytes = self.message_share.borrow_mut().update_share(hub.get_message_bytes());
+        hub.set_message_limit(limit_bytes);
         let raise_flag = |id, get_flag: fn(&Signal) -> &Cell<bool>| {
             if let Some(signal) = signals.get(&id) {
                 get_flag(signal).set(true);
@@ -369,6 +383,9 @@ async fn run_link(
     let (mut reader, mut writer) = tokio::io::split(Connection::open(address, &config).await?.into_stream());
     if let Some(shared) = shared.upgrade() {
         shared.link_addresses.borrow_mut().insert(connection, address.to_owned());
+    }
+    while shared.upgrade().is_some_and(|shared| shared.is_cluster_doubtful.get()) {
+        tokio::time::sleep(DOUBT_CHECK_INTERVAL).await;
     }
     let read_updates = async {
         let mut buffer = vec![0; CHUNK_BYTES / 2];

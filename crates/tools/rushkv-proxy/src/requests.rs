@@ -60,6 +60,8 @@ pub struct Requests {
     pub unfinished_writes: UnfinishedWrites,
     /// The number of steps whose results have been collected.
     collected_step_count: u64,
+    /// No write among this many first steps is unanswered.
+    settled_step_count: u64,
     pub reply_mode: ReplyMode,
     /// Whether `reply_mode` has discarded a reply since the connection last cleared this.
     pub has_discarded_reply: bool,
@@ -91,6 +93,7 @@ impl Requests {
             failed_slots: FailedSlots::default(),
             unfinished_writes: UnfinishedWrites::default(),
             collected_step_count: 0,
+            settled_step_count: 0,
             reply_mode: ReplyMode::On,
             has_discarded_reply: false,
             has_new_write: false,
@@ -156,6 +159,16 @@ impl Requests {
         self.sender.strong_count() > 1
     }
 
+    /// Returns whether any call is unfinished, or its result has not been polled.
+    pub fn has_unfinished_batches(&self) -> bool {
+        self.has_calls() || !self.receiver.is_empty()
+    }
+
+    /// Returns the memory of the finished parts of the oldest request.
+    pub fn get_part_bytes(&self) -> usize {
+        self.part_results.get_memory_bytes()
+    }
+
     pub fn get_memory_bytes(&self) -> usize {
         self.pipeline.get_memory_bytes()
             + self.part_results.get_memory_bytes()
@@ -171,12 +184,23 @@ impl Requests {
 
     /// See [`UnfinishedWrites::update_writes`].
     pub fn update_writes(&mut self, id: u64) {
-        self.unfinished_writes.update_writes(id, self.collected_step_count);
+        // The result of a write can wait for those of earlier reads, which must not delay other connections.
+        if self.unfinished_writes.has_client_left() {
+            self.settle_steps();
+        }
+        self.unfinished_writes.update_writes(id, self.settled_step_count.max(self.collected_step_count));
+    }
+
+    fn settle_steps(&mut self) {
+        let first_offset = self.settled_step_count.saturating_sub(self.collected_step_count) as usize;
+        self.settled_step_count =
+            self.collected_step_count + self.pipeline.find_unanswered_write(first_offset) as u64;
     }
 
     /// See [`UnfinishedWrites::close_connection`].
     pub fn close_connection(&mut self, id: u64) {
-        self.unfinished_writes.close_connection(id, self.collected_step_count, self.sender.downgrade());
+        self.settle_steps();
+        self.unfinished_writes.close_connection(id, self.settled_step_count, self.sender.downgrade());
     }
 
     /// Adds a command whose keys are in `slot`.

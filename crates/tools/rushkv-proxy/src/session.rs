@@ -6,7 +6,7 @@
 use std::cell::Cell;
 use std::rc::Rc;
 
-use rushkv_client::{Client, Delivery, ReplyAllowance, Request};
+use rushkv_client::{Client, Delivery, MIN_REPLY_TIMEOUT, ReplyAllowance, Request};
 use rushkv_commands::{Command, CommandError, resolve_command};
 use rushkv_resp::{
     Arguments, HTTP_ERROR, Protocol, ReplyWriter, append_arguments, is_http_line, split_arguments,
@@ -28,7 +28,7 @@ use super::requests::{MAX_SHED_RUN_LENGTH, PIPELINE_TIMEOUT_REASON, Requests};
 use super::scripts::{check_keyless_script, declare_first_key, expand_script, may_script_publish};
 use super::superseded_writes::compute_key_hash;
 use super::transactions::{is_exclusive_transaction, summarize_transaction};
-use super::unfinished_writes::{EARLIER_WRITE_REASON, WRITE_CHECK_INTERVAL};
+use super::unfinished_writes::{EARLIER_WRITE_REASON, ExclusiveWrites, FLUSH_HASH, WRITE_CHECK_INTERVAL};
 use super::watches::WatchSession;
 use super::{CommandResult, convert_call_error, write_constant_reply};
 
@@ -46,6 +46,10 @@ pub enum Dispatch {
 
 fn is_config_set(command: Command<'_>) -> bool {
     command.spec.name == "config" && command.arguments[1].eq_ignore_ascii_case(b"set")
+}
+
+fn is_flush(command: Command<'_>) -> bool {
+    matches!(command.spec.name, "flushall" | "flushdb")
 }
 
 /// The state of one client connection.
@@ -71,6 +75,8 @@ pub struct Session {
     /// result, and nobody may receive what they remove. Also set if the input has ended during a pause of the proxy.
     refuses_writes: bool,
     pub(super) write_order: super::superseded_writes::WriteOrder,
+    /// Whether a write has started since the connection was last idle.
+    pub(super) has_pipelined_write: bool,
 }
 
 impl Drop for Session {
@@ -98,6 +104,7 @@ impl Session {
             reply: Vec::new(),
             refuses_writes: false,
             write_order: Default::default(),
+            has_pipelined_write: false,
         }
     }
 
@@ -148,20 +155,36 @@ impl Session {
     /// Returns false if `command` is a write or a flush that the end of the input forbids.
     #[inline]
     fn admit_command(&mut self, command: Command<'_>) -> bool {
-        let is_flush = matches!(command.spec.name, "flushall" | "flushdb");
-        if !is_flush && !command.is_write() {
+        if !is_flush(command) && !command.is_write() {
+            if self.state.is_queuing() && command.spec.name == "exec" {
+                self.admit_transaction();
+            }
             return true;
         }
         if self.refuses_writes || !self.is_authenticated() {
             return !self.refuses_writes;
         }
-        match is_flush {
-            true => self.write_order.admit_flush(self.state.id),
-            false => command.get_keys().iter().all(|key| {
-                let hash = compute_key_hash(key);
-                self.requests.unfinished_writes.push_write(hash);
-                self.write_order.admit_write(self.state.id, hash)
-            }),
+        match is_flush(command) {
+            true => self.admit_write(FLUSH_HASH),
+            false => command.get_keys().iter().all(|key| self.admit_write(compute_key_hash(key))),
+        }
+    }
+
+    /// Records a write of the hash key with `hash`. Returns false if the end of the input forbids it.
+    #[inline]
+    fn admit_write(&mut self, hash: u64) -> bool {
+        self.requests.unfinished_writes.push_write(hash);
+        match hash {
+            FLUSH_HASH => self.write_order.admit_flush(self.state.id),
+            _ => self.write_order.admit_write(self.state.id, hash),
+        }
+    }
+
+    /// Admits the queued writes again, because they start only at `EXEC`. Aborts the transaction if one is refused.
+    fn admit_transaction(&mut self) {
+        let hashes = self.requests.unfinished_writes.take_unstarted_writes();
+        if !hashes.into_iter().all(|hash| self.admit_write(hash)) {
+            self.state.record_refusal();
         }
     }
 
@@ -334,6 +357,22 @@ impl Session {
         Ok(())
     }
 
+    /// Returns the writes of the exclusive request in `frame`, which is about to start. The client abandons a blocking one by itself.
+    pub fn prepare_exclusive_writes(&mut self, frame: &[u8]) -> ExclusiveWrites {
+        let arguments = split_arguments(frame);
+        let command = resolve_command(&arguments).expect("dispatch_request has resolved the command");
+        self.requests.update_writes(self.state.id);
+        let hashes = match command.spec.name {
+            _ if is_flush(command) => vec![FLUSH_HASH],
+            "exec" => self.requests.unfinished_writes.take_unstarted_writes(),
+            _ if command.is_write() && command.get_blocking_condition().is_none() => {
+                command.get_keys().into_iter().map(compute_key_hash).collect()
+            }
+            _ => Vec::new(),
+        };
+        ExclusiveWrites::new(self.state.id, hashes)
+    }
+
     /// Executes a request for which [`Self::dispatch_request`] has returned [`Dispatch::Exclusive`], and returns its
     /// reply, which starts at `reply_offset`. A command that blocks sets `phase` and `delivery`, and ends when `input_state` changes.
     pub async fn execute_exclusive_request(
@@ -346,13 +385,12 @@ impl Session {
     ) -> Vec<u8> {
         let arguments = split_arguments(frame);
         let command = resolve_command(&arguments).expect("dispatch_request has resolved the command");
-        self.requests.update_writes(self.state.id);
         let metrics = self.requests.metrics.clone();
         let (slots, is_write) = self.summarize_command(command);
-        self.requests.has_new_write |= is_write || matches!(command.spec.name, "flushall" | "flushdb");
+        self.requests.has_new_write |= is_write || is_flush(command);
         let timing = metrics.begin_request(command.spec, is_write);
         metrics.finish_pass();
-        let may_start = !is_write || self.wait_for_earlier_writes().await;
+        let may_start = !(is_write || is_flush(command)) || self.wait_for_earlier_writes().await;
         let result = match may_start || command.spec.name == "exec" {
             true => self.execute_exclusive_command(command, frame, input_state, phase, delivery).await,
             false => Err(format!("TIMEDOUT {EARLIER_WRITE_REASON}; the command was not applied").into()),
@@ -463,7 +501,12 @@ impl Session {
         let execution = keyspace.execute_command(&command, arguments, &mut writer);
         match command {
             KeyspaceCommand::Scan(_) | KeyspaceCommand::ListKeys(_) | KeyspaceCommand::DrawKey => {
-                execution.await
+                // Each of their consecutive calls would get the whole reply timeout.
+                let Some(timeout) = client.reply_timeout.filter(|_| self.has_pipelined_write) else {
+                    return execution.await;
+                };
+                let result = tokio::time::timeout(timeout.max(MIN_REPLY_TIMEOUT), execution).await;
+                result.map_err(|_| format!("TIMEDOUT {PIPELINE_TIMEOUT_REASON}"))?
             }
             _ => self.backends.fan_out_limiter.run_command(keyspace.get_partition_count(), execution).await,
         }

@@ -18,6 +18,8 @@ use super::unwritten_pops::UnwrittenPops;
 
 /// The most bytes of one read, and of a chunk of copied replies.
 pub const CHUNK_BYTES: usize = 64 << 10;
+/// The size up to which a request, or the oldest reply, never waits for memory. Every connection may hold it at once.
+pub const SMALL_TRANSFER_BYTES: usize = 4 << 10;
 /// A reply of this size is not copied.
 const MIN_ADOPTED_BYTES: usize = 4 << 10;
 const MAX_CHUNKS_PER_WRITE: usize = 32;
@@ -286,6 +288,16 @@ impl<Stream: AsyncRead + AsyncWrite + Unpin> Socket<Stream> {
             self.input.is_closed = buffer.filled().is_empty();
             Poll::Ready(Ok(buffer.filled().len()))
         })
+    }
+
+    /// Returns whether the input has ended. Its end wakes `context` if it follows less than `max_bytes` of input.
+    pub fn detect_input_end(&mut self, context: &mut Context<'_>, max_bytes: usize) -> io::Result<bool> {
+        while !self.input.is_closed && self.input.get_bytes().len() < max_bytes {
+            if self.poll_input(context)?.is_pending() {
+                return Ok(false);
+            }
+        }
+        Ok(self.input.is_closed || self.tcp_state.has_input_ended()?)
     }
 
     /// Returns the offset up to which the client has read its replies, or the kernel of a remote one has acknowledged them. With

@@ -1,5 +1,6 @@
 //! Tells a pub/sub hub that its cluster has become the standby. A hub sends no calls, so no referral reaches it otherwise.
 
+use std::io;
 use std::time::Duration;
 
 use rushkv_client::{ClientConfig, ClusterPin, Connection, ConnectionPool};
@@ -9,15 +10,17 @@ use tokio::time::{sleep, timeout};
 const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 /// The interval while the hub has no link.
 const RETRY_INTERVAL: Duration = Duration::from_millis(50);
-/// The longest delay of the first command of a hub, for example while the first partition has no primary.
+/// The longest delay of the first command of a hub per probe, for example while the first partition has no primary.
 const FIRST_PROBE_TIMEOUT: Duration = Duration::from_millis(500);
 /// Every user may send it. The first partition stands for its cluster.
 const PROBE_COMMAND: [&str; 3] = ["RKV.PARTITION", "0", "VERSION"];
 
 /// Waits until the cluster of the server at `find_address()` refers to an active one, and returns `config` for only that cluster.
+/// Calls `release_links` after each probe without that result, or that exceeds [`FIRST_PROBE_TIMEOUT`].
 pub async fn wait_for_switchover(
     config: ClientConfig,
     find_address: impl Fn() -> Option<String>,
+    release_links: impl Fn(),
 ) -> ClientConfig {
     let pool = ConnectionPool::new(config.clone());
     loop {
@@ -25,20 +28,29 @@ pub async fn wait_for_switchover(
             sleep(RETRY_INTERVAL).await;
             continue;
         };
-        if let Some(other_config) = follow_referral(&config, &pool, &address).await {
+        let mut probe = std::pin::pin!(follow_referral(&config, &pool, &address));
+        let result = match timeout(FIRST_PROBE_TIMEOUT, &mut probe).await {
+            Ok(result) => result,
+            Err(_) => {
+                release_links();
+                probe.await
+            }
+        };
+        if let Some(other_config) = result {
             return other_config;
         }
+        release_links();
         sleep(PROBE_INTERVAL).await;
     }
 }
 
-/// Returns `config` for only the active cluster, if its own one is already the standby.
-pub async fn detect_earlier_switchover(config: &ClientConfig) -> Option<ClientConfig> {
+/// Returns `config` for only the active cluster, if its own one is already the standby. Fails if no server answers in time.
+pub async fn detect_earlier_switchover(config: &ClientConfig) -> io::Result<Option<ClientConfig>> {
     let probe = async {
-        let connection = Connection::open_any(config).await.ok()?;
-        follow_referral(config, &ConnectionPool::new(config.clone()), connection.get_address()).await
+        let connection = Connection::open_any(config).await?;
+        Ok(follow_referral(config, &ConnectionPool::new(config.clone()), connection.get_address()).await)
     };
-    timeout(FIRST_PROBE_TIMEOUT, probe).await.ok()?
+    timeout(FIRST_PROBE_TIMEOUT, probe).await?
 }
 
 /// Returns `config` for only the cluster to which that of the server at `address` refers, if that one is active.

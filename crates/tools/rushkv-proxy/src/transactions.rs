@@ -68,6 +68,9 @@ impl Session {
             request.add_watch(compute_slot(key), key, version, partition_version)?;
         }
         visit_commands(transaction.get_frames(), |commands| {
+            let watched_keys = transaction.get_watches().map(|(key, _)| key);
+            request.script_slot =
+                commands.iter().flat_map(Command::get_keys).chain(watched_keys).next().map(compute_slot);
             commands.iter().try_for_each(|&command| {
                 add_queued_command(&mut request, command, self.allows_non_atomic, self.state.protocol)
             })

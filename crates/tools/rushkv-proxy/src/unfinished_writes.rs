@@ -4,18 +4,25 @@
 //! those that have not started. A connection waits only for connections that have left before it, so there is no cycle.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::io;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Mutex, MutexGuard};
+use std::task::Context;
 use std::time::Duration;
 
+use tokio::io::{AsyncRead, AsyncWrite};
+
 use super::requests::CallWatcher;
+use super::socket::{SMALL_TRANSFER_BYTES, Socket};
 
 /// The interval at which a waiting connection checks the earlier writes.
 pub const WRITE_CHECK_INTERVAL: Duration = Duration::from_millis(1);
 pub const EARLIER_WRITE_REASON: &str = "an earlier write of its key by a closed client is unfinished";
 /// The end of a write whose request has not joined the pipeline, such as one in an open transaction.
 const UNKNOWN_END: u64 = u64::MAX;
+/// Stands for all hash keys, as the hash of a flush.
+pub const FLUSH_HASH: u64 = u64::MAX;
 /// An empty list of writes keeps room for this many.
 const RETAINED_WRITE_COUNT: usize = 64;
 
@@ -45,6 +52,61 @@ fn lock_table() -> MutexGuard<'static, WriteTable> {
     table
 }
 
+/// The writes of an exclusive request, which is no step of the pipeline. They end when this is dropped.
+pub struct ExclusiveWrites {
+    id: u64,
+    hashes: Vec<u64>,
+    is_published: bool,
+    socket_error: Option<io::Error>,
+}
+
+impl ExclusiveWrites {
+    /// Returns the writes of the hash keys with `hashes` by the connection `id`.
+    pub fn new(id: u64, hashes: Vec<u64>) -> Self {
+        Self { id, hashes, is_published: false, socket_error: None }
+    }
+
+    /// Sends the output of `socket`, and publishes the writes once its client has left. An error of the socket waits for
+    /// [`Self::finish_request`] if there are any, because later writes must still wait for them.
+    pub fn poll_socket(
+        &mut self,
+        socket: &mut Socket<impl AsyncRead + AsyncWrite + Unpin>,
+        context: &mut Context<'_>,
+    ) -> io::Result<()> {
+        let is_monitored = !self.is_published && !self.hashes.is_empty();
+        let mut detect_departure = || {
+            _ = socket.poll_output(context)?;
+            Ok(is_monitored && socket.detect_input_end(context, SMALL_TRANSFER_BYTES)?)
+        };
+        match detect_departure() {
+            Ok(false) => return Ok(()),
+            Ok(true) => {}
+            Err(error) if self.hashes.is_empty() => return Err(error),
+            Err(error) => self.socket_error = Some(error),
+        }
+        if !std::mem::replace(&mut self.is_published, true) {
+            let mut table = lock_table();
+            table.writes.extend(self.hashes.iter().map(|&hash| ((hash, self.id), UNKNOWN_END)));
+            MAY_HAVE_WRITES.store(true, Relaxed);
+        }
+        Ok(())
+    }
+
+    /// Ends the writes, and returns the error of the socket.
+    pub fn finish_request(mut self) -> io::Result<()> {
+        self.socket_error.take().map_or(Ok(()), Err)
+    }
+}
+
+impl Drop for ExclusiveWrites {
+    fn drop(&mut self) {
+        if self.is_published {
+            let mut table = lock_table();
+            self.hashes.iter().for_each(|&hash| _ = table.writes.remove(&(hash, self.id)));
+        }
+    }
+}
+
 /// The writes of one connection, and those that it waits for.
 #[derive(Default)]
 pub struct UnfinishedWrites {
@@ -57,6 +119,14 @@ pub struct UnfinishedWrites {
 }
 
 impl UnfinishedWrites {
+    pub fn has_client_left(&self) -> bool {
+        self.has_client_left
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.writes.is_empty()
+    }
+
     pub fn get_memory_bytes(&self) -> usize {
         (self.writes.len() + self.awaited_writes.len()) * size_of::<WriteKey>()
     }
@@ -76,10 +146,10 @@ impl UnfinishedWrites {
         }
     }
 
-    /// Adds a write of the hash key with `hash`.
+    /// Adds a write of the hash key with `hash`. A flush only waits, because it is one of the [`ExclusiveWrites`].
     #[inline]
     pub fn push_write(&mut self, hash: u64) {
-        if self.writes.back() != Some(&(hash, UNKNOWN_END)) {
+        if hash != FLUSH_HASH && self.writes.back() != Some(&(hash, UNKNOWN_END)) {
             self.writes.push_back((hash, UNKNOWN_END));
         }
         if MAY_HAVE_WRITES.load(Relaxed) && !self.has_client_left {
@@ -90,10 +160,18 @@ impl UnfinishedWrites {
     #[cold]
     fn find_earlier_writes(&mut self, hash: u64) {
         let table = lock_table();
-        self.awaited_writes.extend(table.writes.range((hash, 0)..=(hash, u64::MAX)).map(|(&key, _)| key));
+        let first_hash = if hash == FLUSH_HASH { 0 } else { hash };
+        let writes = table.writes.range((first_hash, 0)..=(hash, u64::MAX));
+        self.awaited_writes.extend(writes.chain(table.writes.range((FLUSH_HASH, 0)..)).map(|(&key, _)| key));
         if table.writes.is_empty() {
             MAY_HAVE_WRITES.store(false, Relaxed);
         }
+    }
+
+    /// Removes the writes that have not joined the pipeline, and returns their hashes.
+    pub fn take_unstarted_writes(&mut self) -> Vec<u64> {
+        let first_index = self.writes.partition_point(|&(_, end)| end != UNKNOWN_END);
+        self.writes.drain(first_index..).map(|(hash, _)| hash).collect()
     }
 
     /// Records that the added writes are among the first `step_count` steps.

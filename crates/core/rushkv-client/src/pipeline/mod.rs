@@ -99,6 +99,11 @@ impl<Token> Pipeline<Token> {
         self.steps.get_failed_step_count()
     }
 
+    /// Returns the offset from the oldest step of the first unanswered write at or after `first_offset`, or the number of steps.
+    pub fn find_unanswered_write(&self, first_offset: usize) -> usize {
+        self.steps.find_unanswered_write(first_offset)
+    }
+
     /// Returns the size of the commands of the unanswered steps.
     pub fn get_request_bytes(&self) -> usize {
         self.steps.request_bytes

@@ -77,6 +77,11 @@ impl<Token> Steps<Token> {
         self.errors.len()
     }
 
+    pub fn find_unanswered_write(&self, first_offset: usize) -> usize {
+        let is_write = |step: &Step<Token>| step.state == StepState::Unanswered { is_write: true };
+        first_offset + self.entries.range(first_offset..).take_while(|step| !is_write(step)).count()
+    }
+
     pub fn get_table_bytes(&self) -> usize {
         self.entries.capacity() * size_of::<Step<Token>>()
     }

@@ -92,7 +92,7 @@ pub(super) struct CallState {
     /// The number of calls that were submitted before this one, without the unfinished ones of other flows.
     pub submission_index: u64,
     pub flow_id: Option<u64>,
-    /// Its part of [`CallTable::get_backlog_bytes`].
+    /// Its part of the backlog of its flow.
     backlog_bytes: usize,
     /// Assigned when a write is first routed.
     pub envelope: Option<Envelope>,
@@ -204,10 +204,11 @@ impl<Token> CallTable<Token> {
         self.request_bytes
     }
 
-    /// Returns the total size of the unfinished writes of the flow `id` that have at least [`MIN_BACKLOG_CALL_BYTES`].
+    /// Returns the total size of the other unfinished writes in the flow of the call `index` that have at least [`MIN_BACKLOG_CALL_BYTES`].
     #[inline]
-    pub fn get_backlog_bytes(&self, id: u64) -> usize {
-        self.backlog_bytes.get(&id).copied().unwrap_or(0)
+    pub fn get_backlog_bytes(&self, index: CallIndex) -> usize {
+        let call = self.get_call(index);
+        call.flow_id.and_then(|id| self.backlog_bytes.get(&id)).map_or(0, |bytes| bytes - call.backlog_bytes)
     }
 
     pub fn insert_call(

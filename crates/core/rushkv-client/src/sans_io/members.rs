@@ -19,6 +19,13 @@ pub(super) struct KnownBackups {
     pub servers: SmallVec<[ServerIndex; 4]>,
 }
 
+impl KnownBackups {
+    /// Lets a list of any epoch replace this one.
+    pub fn reset_epoch(&mut self) {
+        self.epoch = Epoch::NONE;
+    }
+}
+
 impl<Token> ClientCore<Token> {
     pub(super) fn handle_members(&mut self, sender: ServerIndex, partitions: &[Members<'_>]) {
         self.backups.resize(self.partitions.len(), KnownBackups::default());

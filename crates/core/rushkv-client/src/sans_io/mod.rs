@@ -8,7 +8,8 @@
 //!
 //! A few servers push routes to the client, so it learns of a failover from a third server while the old
 //! primary is still frozen, and re-sends the partition's unfinished calls in the same turn. A route is
-//! replaced only by one with a higher epoch. Redirects therefore cannot loop: one that brings no higher
+//! replaced only by one with a higher epoch, unless its own server has disputed it for seconds, as after a
+//! rollback of the cluster. Redirects therefore cannot loop: one that brings no higher
 //! epoch is treated like `TRYAGAIN`, with exponential backoff. Calls for an unreachable server wait in
 //! that server's queue, and only the connection attempt is repeated. A queue sends its oldest call first, so
 //! a retry does not wait for a backlog twice. While a partition refuses calls, few of them are repeated.
@@ -206,6 +207,8 @@ struct PartitionState {
     /// 0 while the partition has no route.
     epoch: Epoch,
     server: ServerIndex,
+    /// When `server` first redirected a call without a higher epoch.
+    disputed_at: Option<Instant>,
     session_slots: SessionSlots,
     /// The partition's time at its latest `EXPIRED` reply. After a wall clock error it can be ahead of all clocks.
     time_floor: WallTime,

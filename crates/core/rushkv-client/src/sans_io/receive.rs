@@ -2,10 +2,11 @@
 
 use rushkv_resp::native::{self, DeclineReason, ReadMode, Route, ServerFrame, Tag};
 use rushkv_types::driver::ConnectionId;
-use rushkv_types::{Epoch, Instant, Version, get_partition};
+use rushkv_types::{Duration, Epoch, Instant, Version, get_partition};
 
 use super::calls::{CallIndex, Phase};
 use super::link::LinkState;
+use super::members::KnownBackups;
 use super::{CallReply, CallResult, ClientCore, PartitionState, ServerIndex};
 use crate::error::get_error_code;
 use crate::{Cause, is_retryable_error};
@@ -14,6 +15,8 @@ const MAX_HANDSHAKE_LINE_BYTES: usize = 4096;
 const RETAINED_INPUT_BYTES: usize = 256 << 10;
 /// The number of addresses that [`crate::ClusterPin`] keeps. A connection to any server may try each of them.
 const SHARED_ADDRESS_COUNT: usize = 16;
+/// The time for which a server may lag behind the route that names it. After that, the cluster may have been rolled back.
+const ROUTE_DISPUTE_TIMEOUT: Duration = Duration::from_secs(2);
 /// Handshake errors that a retry cannot cure.
 const PERMANENT_HANDSHAKE_ERRORS: [&str; 6] =
     ["WRONGPASS", "NOAUTH", "NOPERM", "NOPROTO", "ERR AUTH", "ERR unknown command"];
@@ -303,9 +306,26 @@ impl<Token> ClientCore<Token> {
             return self.handle_decline(now, server, index, DeclineReason::NeedsPrimary);
         }
         self.get_next_retry_time(index).get_or_insert(now);
+        self.expire_disputed_route(now, server, route);
         self.adopt_route(server, route);
         self.end_attempt(index, true);
         self.retry_call(now, index);
+    }
+
+    /// Replaces a route to `sender` by its `route` to another server despite the epochs, after [`ROUTE_DISPUTE_TIMEOUT`]. If `sender`
+    /// is merely outdated, the next redirect or push restores the former route.
+    fn expire_disputed_route(&mut self, now: Instant, sender: ServerIndex, route: Route<'_>) {
+        let partition_index = route.partition.to_index();
+        let Some(state) = self.partitions.get_mut(partition_index) else { return };
+        if state.server == sender
+            && (Epoch::FIRST..=state.epoch).contains(&route.epoch)
+            && now - *state.disputed_at.get_or_insert(now) >= ROUTE_DISPUTE_TIMEOUT
+            && !self.keep_standby_route(sender, route)
+        {
+            let server = self.intern_named_server(sender, route.address);
+            self.set_route(partition_index, route.epoch, server);
+            self.backups.get_mut(partition_index).into_iter().for_each(KnownBackups::reset_epoch);
+        }
     }
 
     fn handle_routes(
@@ -360,6 +380,7 @@ impl<Token> ClientCore<Token> {
             former_link.demand.usual_rate -= state.demand.usual_rate;
         }
         (state.epoch, state.server, state.next_retry_times) = (epoch, server, [None; 2]);
+        state.disputed_at = None;
         let link = &mut self.links[server as usize];
         link.primary_count += 1;
         link.demand.usual_rate += state.demand.usual_rate;

@@ -10,9 +10,6 @@ use super::{CallError, CallResult, Cause, ClientCore};
 
 /// The time that every request gets for its reply, also after a freeze of the process that waits for it.
 pub const MIN_REPLY_TIMEOUT: Duration = Duration::from_millis(200);
-/// From this backlog on, the writes of a flow have no deadline. They could wait for longer than their timeout while the flow
-/// advances, and a deadline that has been sent cannot be extended. See `journal/write-fence.md`.
-const BULK_LOAD_BYTES: usize = 256 << 10;
 
 /// The times of the checks, which run at each tick.
 #[derive(Default)]
@@ -81,13 +78,10 @@ impl<Token> ClientCore<Token> {
         }
     }
 
-    /// Returns a time before which no timeout fails the call `index`, or `NEVER` if its flow is a bulk load.
+    /// Returns a time before which no timeout fails the call `index`.
     #[inline]
     pub(super) fn compute_failure_time(&self, index: CallIndex) -> Instant {
         let call = self.calls.get_call(index);
-        if call.flow_id.is_some_and(|id| self.calls.get_backlog_bytes(id) >= BULK_LOAD_BYTES) {
-            return Instant::NEVER;
-        }
         let (Some(timeout), Some(flow_timeout)) = (call.reply_timeout, self.settings.reply_timeout) else {
             return call.deadline;
         };

@@ -14,6 +14,9 @@ const REFRESH_DURATION: Duration = Duration::from_secs(60);
 const MIN_REFRESH_INTERVAL: Duration = Duration::from_secs(1);
 /// A write keeps the previous deadline of its connection if that takes at most one part in this many of its time.
 const REUSE_DIVISOR: u32 = 16;
+/// A write has no deadline if the other writes of its flow have this size. It could wait for longer than its timeout while the flow
+/// advances, and a deadline that has been sent cannot be extended.
+const BULK_LOAD_BYTES: usize = 256 << 10;
 
 /// What the client knows about the connection time of one connection.
 #[derive(Default)]
@@ -72,7 +75,10 @@ impl<Token> ClientCore<Token> {
         }
         // A pipeline reports a batch as uncertain together with any of its predecessors.
         let chain = std::iter::successors(Some(index), |&index| self.find_predecessor(index));
-        let deadline = chain.map(|index| self.compute_failure_time(index)).fold(Instant::NEVER, Instant::min);
+        let deadline = match self.calls.get_backlog_bytes(index) {
+            BULK_LOAD_BYTES.. => Instant::NEVER,
+            _ => chain.map(|index| self.compute_failure_time(index)).fold(Instant::NEVER, Instant::min),
+        };
         let duration = deadline - self.get_submission_time(self.calls.get_call(index));
         let link = &mut self.links[server as usize];
         link.clock.write_deadline(&mut link.output, deadline, duration);

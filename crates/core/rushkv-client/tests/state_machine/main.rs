@@ -93,6 +93,30 @@ fn outdated_redirect_is_not_followed() {
     assert_reply(&cluster, call, ":1");
 }
 
+/// Returns whether a write succeeds after its partition has returned to an earlier epoch, in which server 4 is not the primary.
+fn try_write_after_rollback(is_former_primary_down: bool) -> bool {
+    let mut cluster = Cluster::start_connected();
+    let (epoch, primary_index) = (cluster.partitions[3].epoch, cluster.partitions[3].primary_index);
+    cluster.move_primary(3, 4);
+    cluster.advance_time(100);
+    (cluster.partitions[3].epoch, cluster.partitions[3].primary_index) = (epoch, primary_index);
+    cluster.servers[4].is_down = is_former_primary_down;
+    let call = cluster.submit_call(3, true);
+    cluster.advance_time(10_000);
+    matches!(cluster.results[call], Some(Ok(_)))
+}
+
+#[test]
+fn route_that_its_server_disputes_for_seconds_is_replaced_by_an_earlier_one() {
+    assert!(try_write_after_rollback(false));
+}
+
+#[test]
+#[should_panic(expected = "the client has kept its route")]
+fn known_issue_route_to_a_stopped_server_outlasts_a_rollback() {
+    assert!(try_write_after_rollback(true), "the client has kept its route");
+}
+
 #[test]
 fn retry_limit_does_not_delay_calls_after_a_short_refusal() {
     let mut cluster = Cluster::start_connected();

@@ -63,7 +63,8 @@ fn write_has_a_deadline_unless_its_flow_has_a_large_backlog() {
     let slot = get_slot_range(PartitionId(2), PARTITION_COUNT).start;
     // Each case lists the flow ids and sizes of its writes, and whether the last one has a deadline.
     for (writes, has_deadline) in [
-        (&[(1, 1_000_000)][..], false),
+        (&[(1, 1_000_000)][..], true),
+        (&[(1, 1_000_000), (1, 1_000_000)], false),
         (&[(1, 100_000), (1, 100_000)], true),
         (&[(1, 100_000), (1, 100_000), (1, 100_000), (1, 1)], false),
         (&[(1, 1_000_000), (2, 1)], true),

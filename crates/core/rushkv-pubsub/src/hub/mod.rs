@@ -111,6 +111,16 @@ impl Hub {
         self.links.set_seed_addresses(addresses.iter().map(|address| address.as_str().into()).collect());
     }
 
+    /// Returns the memory of the unsent messages.
+    pub fn get_message_bytes(&self) -> usize {
+        self.outboxes.memory_bytes
+    }
+
+    /// Replaces the limit of [`Self::get_message_bytes`], and evicts the slowest subscribers if it is exceeded.
+    pub fn set_message_limit(&mut self, max_memory_bytes: usize) {
+        self.outboxes.set_memory_limit(max_memory_bytes);
+    }
+
     /// Returns the number of subscribers, including those whose removal is unfinished.
     pub fn get_subscriber_count(&self) -> usize {
         self.subscribers.len() - self.free_ids.len()

@@ -127,7 +127,7 @@ impl Outbox {
 pub(super) struct Outboxes {
     outboxes: Vec<Outbox>,
     /// The size of the distinct items and of the references to them.
-    memory_bytes: usize,
+    pub memory_bytes: usize,
     max_memory_bytes: usize,
     /// The connections that have new output.
     pub ready: VecDeque<ConnectionId>,
@@ -201,6 +201,13 @@ impl Outboxes {
         self.memory_bytes -= compute_freed_bytes(&item);
         drop(item);
         if self.memory_bytes > self.max_memory_bytes {
+            self.evict_slowest_subscribers();
+        }
+    }
+
+    pub(super) fn set_memory_limit(&mut self, max_memory_bytes: usize) {
+        self.max_memory_bytes = max_memory_bytes;
+        if self.memory_bytes > max_memory_bytes {
             self.evict_slowest_subscribers();
         }
     }

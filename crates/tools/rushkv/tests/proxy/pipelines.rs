@@ -2,6 +2,8 @@
 
 use std::io::{BufRead, BufReader, Read, Write};
 use std::net::Shutdown;
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::time::Duration;
 
 use crate::common::{ClusterSettings, PlainClient, TIMEOUT, TestCluster, wait_until};
@@ -202,6 +204,40 @@ fn bursts_behind_a_failed_write_fail_until_the_client_has_read_the_errors() {
         assert!(reply.starts_with("-TIMEDOUT an earlier command"), "write {index} got {reply}");
     }
     client.assert_replies(&[("SET a new", "OK")]);
+}
+
+#[test]
+fn write_fails_behind_an_unread_error_that_has_preceded_the_result_of_an_earlier_batch() {
+    static SECOND_ATTEMPT_COUNT: AtomicUsize = AtomicUsize::new(0);
+    static IS_FIRST_RELEASED: AtomicBool = AtomicBool::new(false);
+    let (proxy, calls) = start_mock_cluster(|call| {
+        let reply: &[u8] = match call.commands {
+            commands if commands.ends_with(b"first\r\n") && !IS_FIRST_RELEASED.load(SeqCst) => {
+                b"-TRYAGAIN later\r\n"
+            }
+            // A refusal after an uncertain attempt fails the call.
+            commands if commands.ends_with(b"second\r\n") => {
+                match SECOND_ATTEMPT_COUNT.fetch_add(1, SeqCst) {
+                    0 => b"-UNCERTAIN unknown\r\n",
+                    _ => b"-ERR refused\r\n",
+                }
+            }
+            _ => b"*1\r\n+OK\r\n",
+        };
+        Some(reply.to_vec())
+    });
+    let mut client = proxy.connect();
+    client.assert_replies(&[("SET a initial", "OK")]);
+    for (request, awaited_suffix) in [("SET a first\r\n", "first\r\n"), ("SET a second\r\n", "FENCE\r\n")] {
+        client.stream.write_all(request.as_bytes()).unwrap();
+        while !calls.recv_timeout(TIMEOUT).unwrap().0.ends_with(awaited_suffix.as_bytes()) {}
+    }
+    std::thread::sleep(Duration::from_millis(50));
+    IS_FIRST_RELEASED.store(true, SeqCst);
+    client.stream.peek(&mut [0]).unwrap();
+    client.stream.write_all(b"SET a later\r\n").unwrap();
+    let replies = [(); 3].map(|()| client.read_reply().unwrap());
+    assert!(replies[2].starts_with("-TIMEDOUT an earlier command"), "got {replies:?}");
 }
 
 /// Sends a write behind an unread error and `request`, and reads the available replies before the proxy can read that write.

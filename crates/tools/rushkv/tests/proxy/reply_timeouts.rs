@@ -183,6 +183,114 @@ fn write_waits_for_the_started_write_of_a_client_that_has_left() {
     }
 }
 
+/// Closes a connection after the server has received its command that ends with `suffix`, and requires `later_request` to wait.
+fn check_wait_for_closed_client(earlier_requests: &str, suffix: &[u8], later_request: &str, is_reset: bool) {
+    let (proxy, calls) = start_mock_cluster(|call| match call.commands {
+        commands if commands.ends_with(b"old\r\n") || commands.ends_with(b"FLUSHALL\r\n") => None,
+        commands if commands.ends_with(b"VERSION\r\n") => Some(b":1\r\n".to_vec()),
+        _ if call.watch_version.is_some() => Some(b"*2\r\n:1\r\n:1\r\n".to_vec()),
+        _ => Some(build_timed_reply(call, 0)),
+    });
+    let (mut earlier, mut later) = (proxy.connect(), proxy.connect());
+    later.assert_replies(&[("INCR other", "1")]);
+    earlier.stream.write_all(earlier_requests.as_bytes()).unwrap();
+    while !calls.recv_timeout(TIMEOUT).unwrap().0.ends_with(suffix) {}
+    match is_reset {
+        true => {
+            socket2::SockRef::from(&earlier.stream).set_linger(Some(std::time::Duration::ZERO)).unwrap();
+            drop(earlier);
+        }
+        false => earlier.stream.shutdown(std::net::Shutdown::Write).unwrap(),
+    }
+    std::thread::sleep(std::time::Duration::from_millis(500));
+    later.stream.write_all(later_request.as_bytes()).unwrap();
+    // The earlier write ends with its timeout, after which the proxy sends its fence.
+    let mut writes = calls.iter().filter(|(_, envelope)| envelope.is_some());
+    let commands = writes.next().unwrap().0;
+    assert!(commands.ends_with(b"FENCE\r\n"), "{later_request:?} has passed {earlier_requests:?}");
+}
+
+#[test]
+fn write_waits_for_the_running_flush_of_a_client_that_has_left() {
+    for is_reset in [false, true] {
+        check_wait_for_closed_client("FLUSHALL\r\n", b"FLUSHALL\r\n", "SET key new\r\n", is_reset);
+    }
+}
+
+#[test]
+fn write_waits_for_the_running_watched_transaction_of_a_client_that_has_left() {
+    let requests = "WATCH key\r\nMULTI\r\nSET key old\r\nEXEC\r\n";
+    check_wait_for_closed_client(requests, b"old\r\n", "SET key new\r\n", false);
+}
+
+#[test]
+fn flush_waits_for_the_started_write_of_a_client_that_has_left() {
+    check_wait_for_closed_client("SET key old\r\n", b"old\r\n", "FLUSHALL\r\n", false);
+}
+
+#[test]
+fn request_that_waits_behind_a_write_does_not_hide_the_close() {
+    check_wait_for_closed_client("SET key old\r\nDBSIZE\r\n", b"old\r\n", "SET key new\r\n", false);
+}
+
+#[test]
+fn write_waits_for_the_started_write_of_a_client_that_has_left_and_takes_no_output() {
+    let requests = format!("{}SET key old\r\n", format!("ECHO {}\r\n", "x".repeat(50_000)).repeat(400));
+    check_wait_for_closed_client(&requests, b"old\r\n", "SET key new\r\n", false);
+}
+
+#[test]
+fn finished_write_of_a_client_that_has_left_delays_no_write_although_its_reply_waits() {
+    let (proxy, calls) = start_mock_cluster(|call| {
+        (!call.commands.ends_with(b"stalled\r\n")).then(|| build_timed_reply(call, 0))
+    });
+    let (mut earlier, mut later) = (proxy.connect(), proxy.connect());
+    earlier.stream.write_all(b"GET stalled\r\nRKV.ONCE key id SET key old\r\n").unwrap();
+    while !calls.recv_timeout(TIMEOUT).unwrap().0.ends_with(b"old\r\n") {}
+    earlier.stream.shutdown(std::net::Shutdown::Write).unwrap();
+    std::thread::sleep(std::time::Duration::from_millis(200));
+    later.assert_replies(&[("INCR key", "1")]);
+}
+
+#[test]
+#[should_panic(expected = "a forbidden write has superseded it")]
+fn known_issue_forbidden_write_supersedes_that_of_a_half_closed_client() {
+    let (proxy, calls) = start_mock_cluster(|call| match call.commands {
+        commands if commands.ends_with(b"stalled\r\n") => None,
+        commands if commands.ends_with(b"forbidden\r\n") => {
+            Some(b"-NOPERM the user is read-only\r\n".to_vec())
+        }
+        _ => Some(build_timed_reply(call, 0)),
+    });
+    let (mut earlier, mut later) = (proxy.connect(), proxy.connect());
+    earlier.stream.write_all(b"INCR stalled\r\nTIME\r\nINCR key\r\n").unwrap();
+    earlier.stream.shutdown(std::net::Shutdown::Write).unwrap();
+    while !calls.recv_timeout(TIMEOUT).unwrap().0.ends_with(b"stalled\r\n") {}
+    std::thread::sleep(std::time::Duration::from_millis(100));
+    later.assert_replies(&[("SET key forbidden", "-NOPERM")]);
+    let [_, _, reply] = [(); 3].map(|()| earlier.read_reply().unwrap());
+    assert!(!reply.contains("ended its input"), "a forbidden write has superseded it");
+}
+
+#[test]
+fn listing_behind_a_write_fails_at_the_reply_timeout() {
+    static PAGE_COUNT: std::sync::atomic::AtomicUsize = std::sync::atomic::AtomicUsize::new(0);
+    let (proxy, _calls) = start_mock_cluster(|call| {
+        if call.envelope.is_some() {
+            return Some(b"*1\r\n:1\r\n".to_vec());
+        }
+        std::thread::sleep(std::time::Duration::from_millis(50));
+        let is_last = PAGE_COUNT.fetch_add(1, std::sync::atomic::Ordering::Relaxed) >= 60;
+        Some(format!("*2\r\n$1\r\n{}\r\n*0\r\n", u8::from(!is_last)).into_bytes())
+    });
+    let mut client = proxy.connect();
+    let replies = client.execute_pipeline(&["INCR key", "KEYS *"]);
+    assert!(replies[0] == "1" && replies[1].starts_with("-TIMEDOUT"), "got {replies:?}");
+    PAGE_COUNT.store(0, std::sync::atomic::Ordering::Relaxed);
+    client.assert_replies(&[("INCR key", "1")]);
+    client.assert_replies(&[("KEYS *", "[]")]);
+}
+
 #[test]
 fn writes_of_clients_that_have_left_do_not_wait_for_each_other() {
     let (proxy, calls) =

@@ -142,27 +142,42 @@ fn clients_that_do_not_read_share_one_budget_on_all_threads() {
     proxy.assert_peak_memory_below(400 << 20);
 }
 
-#[test]
-fn request_of_medium_size_closes_no_client_that_reads_late() {
+/// Sends a request of `value_bytes` while `reader_count` clients have an unread reply of 20 MB each.
+fn check_request_beside_late_readers(reader_count: usize, value_bytes: usize, expected: &str) {
     const LARGE_BYTES: usize = 6_700_000;
     let cluster = start_memory_cluster();
     let proxy = Proxy::start(&cluster, &[]);
     let mut writer = proxy.connect();
     writer.assert_replies(&[(&format!("SETRANGE large {} x", LARGE_BYTES - 1), &LARGE_BYTES.to_string())]);
-    // Their replies fill over half of the budget.
-    let readers = [(); 7].map(|()| {
+    let start_reader = |_| {
         let mut reader = proxy.connect();
         reader.stream.write_all(b"MGET large large large\r\n").unwrap();
         reader.stream.peek(&mut [0]).unwrap();
         reader
-    });
+    };
+    let readers: Vec<_> = (0..reader_count).map(start_reader).collect();
     let mut request = Vec::new();
-    rushkv_resp::encode_request(&mut request, &["SET", "medium", &"v".repeat(200_000)]);
+    rushkv_resp::encode_request(&mut request, &["SET", "value", &"v".repeat(value_bytes)]);
     writer.stream.write_all(&request).unwrap();
-    assert_eq!(writer.read_reply().unwrap(), "OK");
+    let reply = writer.read_reply().unwrap();
+    assert!(reply.starts_with(expected), "got {reply}; expected {expected}");
     for mut reader in readers {
-        assert!(reader.read_reply().is_some_and(|values| values.len() >= 3 * LARGE_BYTES));
+        assert!(
+            reader.read_reply().is_some_and(|values| values.len() >= 3 * LARGE_BYTES),
+            "a reader was closed"
+        );
     }
+}
+
+#[test]
+fn request_of_medium_size_closes_no_client_that_reads_late() {
+    // The replies fill over half of the budget.
+    check_request_beside_late_readers(7, 200_000, "OK");
+}
+
+#[test]
+fn large_request_closes_no_client_that_reads_late() {
+    check_request_beside_late_readers(7, 4_000_000, "OK");
 }
 
 #[test]
@@ -202,6 +217,71 @@ fn concurrent_large_requests_on_all_threads_close_no_connection() {
         }
     });
     proxy.assert_peak_memory_below(400 << 20);
+}
+
+/// Sends `requests` from 64 connections at once, which exceeds the budget, and requires `reply_count` replies on each.
+fn check_concurrent_input(requests: &[u8], reply_count: usize) {
+    let address = format!("127.0.0.1:{}", crate::support::find_free_port());
+    let (proxy, barrier) = (Proxy::start_at(&address), std::sync::Barrier::new(64));
+    let (prefix, suffix) = requests.split_at(20_000);
+    std::thread::scope(|scope| {
+        for mut client in (0..64).map(|_| proxy.connect()) {
+            let barrier = &barrier;
+            scope.spawn(move || {
+                client.stream.write_all(prefix).unwrap();
+                barrier.wait();
+                for chunk in suffix.chunks(1 << 20) {
+                    client.stream.write_all(chunk).expect("the proxy has closed the connection");
+                    std::thread::sleep(Duration::from_millis(5));
+                }
+                assert!(
+                    (0..reply_count).all(|_| client.read_reply().is_some()),
+                    "the proxy has closed the connection"
+                );
+            });
+        }
+    });
+}
+
+#[test]
+fn concurrent_requests_with_many_arguments_close_no_connection() {
+    let (mut request, value) = (Vec::new(), "x".repeat(10_000));
+    rushkv_resp::encode_request(&mut request, &[&["UNKNOWN"][..], &[&value[..]; 800]].concat());
+    check_concurrent_input(&request, 1);
+}
+
+#[test]
+fn concurrent_large_transactions_close_no_connection() {
+    let mut request = Vec::new();
+    rushkv_resp::encode_request(&mut request, &["SET", "key", &"x".repeat(10_000)]);
+    check_concurrent_input(&[&b"MULTI\r\n"[..], &request.repeat(800), b"DISCARD\r\n"].concat(), 802);
+}
+
+#[test]
+#[should_panic(expected = "a reader was closed")]
+fn known_issue_very_large_request_closes_a_client_that_reads_late() {
+    check_request_beside_late_readers(9, 30_000_000, "-ERR value size");
+}
+
+#[test]
+fn concurrent_reads_across_slots_close_no_connection() {
+    let cluster = start_memory_cluster();
+    let proxy = Proxy::start(&cluster, &[]);
+    let keys: Vec<_> = (0..50).map(|index| format!("key{index}")).collect();
+    let writes: Vec<_> = keys.iter().map(|key| format!("SETRANGE {key} 99999 x")).collect();
+    proxy.connect().execute_pipeline(&writes);
+    let (request, barrier) = (format!("MGET {}\r\n", keys.join(" ")), std::sync::Barrier::new(100));
+    std::thread::scope(|scope| {
+        for mut client in (0..100).map(|_| proxy.connect()) {
+            let (request, barrier) = (&request, &barrier);
+            scope.spawn(move || {
+                barrier.wait();
+                client.stream.write_all(request.as_bytes()).unwrap();
+                let reply = client.read_reply().expect("the proxy has closed the connection");
+                assert!(reply.len() >= 5_000_000, "got {reply}");
+            });
+        }
+    });
 }
 
 #[test]

@@ -1,0 +1,12 @@
+# Requests and replies of unknown size made the proxy close connections
+
+- **Found by** a tester (a model), without a fault. 150 connections with `MSETNX` of 200 values of 10 KB were closed by the hundreds, and a consumer lost 6,500 of 10,000 popped items.
+  Transactions of that size, and `MGET` across slots, closed connections too.
+- **Cause:** a request got its grant for its first arguments, and then grew unchecked. Queued commands and the parts of a merged reply had no grant. The incomplete ones filled the budget.
+- **Fix:** unless the pressure is low, input grows by more than 64 KiB only during a turn, which one connection has at a time, for at most 500 ms. Under high pressure, merged replies take turns too.
+- **Also,** a regression of the shared budget: a request of over 1 MiB waited while slow readers kept the pressure high. Replies leave an eighth of the budget, which such requests now share.
+- **Tests:** `concurrent_requests_with_many_arguments_close_no_connection`, `concurrent_large_transactions_close_no_connection`, `concurrent_reads_across_slots_close_no_connection`,
+  `large_request_closes_no_client_that_reads_late`. The tester's three loads now close no connection.
+- **Cost:** under pressure, such uploads run one after another, and a slow one delays each other by up to 500 ms.
+- **Rejected,** by reasoning: a grant of the largest request for each, which permits two uploads at a time without any pressure.
+- **Open:** a request that exceeds that eighth with its copy. `known_issue_very_large_request_closes_a_client_that_reads_late`.
