@@ -9,7 +9,7 @@
 //! Execution is deterministic. The time, the version and the random seed come from an [`Environment`].
 
 // Clippy accepts this only at the root of the crate.
-#![allow(clippy::disallowed_macros, reason = "the flag of `containment` is set only during one call")]
+#![allow(clippy::disallowed_macros, reason = "each thread-local value is set anew before its use")]
 
 mod arguments;
 pub mod changes;

@@ -95,12 +95,15 @@ impl<WatchState> Session<WatchState> {
         Ok(Action::None)
     }
 
-    /// Returns the start of this connection's line in `CLIENT INFO` and `CLIENT LIST`. The endpoint may append fields.
+    /// Returns the start of this connection's line in `CLIENT INFO` and `CLIENT LIST`. The endpoint appends `idle`, `qbuf`, `omem`
+    /// and `tot-mem`. The fields that are always 0 describe buffers that only Redis has, but libraries require them.
     pub fn format_client(&self, address: &str, user_name: &str, age_seconds: u64) -> String {
         let [channel_count, shard_count, pattern_count] =
             self.subscriber.map_or([0; 3], |each| each.status.topic_counts);
+        let transaction = self.transaction.as_ref().filter(|each| each.is_queuing());
+        let queued_count = transaction.map_or(-1, |each| each.command_count as i64);
         format!(
-            "id={} addr={address} name={} age={age_seconds} flags={} db=0 sub={channel_count} psub={pattern_count} ssub={shard_count} user={user_name} resp={} lib-name={} lib-ver={}",
+            "id={} addr={address} name={} age={age_seconds} flags={} db=0 sub={channel_count} psub={pattern_count} ssub={shard_count} multi={queued_count} qbuf-free=0 argv-mem=0 obl=0 oll=0 user={user_name} resp={} lib-name={} lib-ver={}",
             self.id,
             self.name,
             match self.is_read_only {

@@ -37,7 +37,7 @@ pub struct Transaction<WatchState> {
     charged_bytes: usize,
     /// The queued commands.
     frames: Vec<u8>,
-    command_count: usize,
+    pub(crate) command_count: usize,
     /// The first key of the queued commands other than `PUBLISH`.
     first_data_key: Option<Box<[u8]>>,
     /// The ranges of `frames` that hold a `PUBLISH`, until [`Self::bind_publications`].

@@ -105,7 +105,8 @@ impl Session {
                 let (user_name, age) =
                     (self.backends.get_user_name(self.state.id), self.watches.get_connection_age());
                 writer.write_verbatim(
-                    self.state.format_client(&self.peer_address, &user_name, age.as_secs()) + "\n",
+                    self.state.format_client(&self.peer_address, &user_name, age.as_secs())
+                        + " idle=0 qbuf=0 omem=0 tot-mem=0\n",
                 );
             }
             Action::DescribeEndpoint(names) => {

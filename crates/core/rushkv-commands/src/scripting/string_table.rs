@@ -6,6 +6,7 @@
 //!
 //! A failed allocation leaves these functions by `longjmp`, so they hold no value with a destructor.
 
+use std::cell::Cell;
 use std::ffi::{c_int, c_void};
 use std::ptr::null_mut;
 
@@ -18,6 +19,11 @@ const MIN_LONG_STRING_BYTES: usize = 32;
 const WHITE_MARKS: u8 = 0b11;
 /// The phase of the collector that iterates over the buckets.
 const STRING_SWEEP_PHASE: u8 = 2;
+
+thread_local! {
+    /// The length of the longest string that the current script has used. Each compilation or run sets it first.
+    pub(super) static MAX_STRING_BYTES: Cell<usize> = const { Cell::new(0) };
+}
 
 /// `lua_State`.
 #[repr(C)]
@@ -139,6 +145,7 @@ unsafe extern "C-unwind" fn intern_string(
     start: *const u8,
     length: usize,
 ) -> *mut StringHeader {
+    MAX_STRING_BYTES.set(MAX_STRING_BYTES.get().max(length));
     // SAFETY: Lua passes a valid thread and `length` bytes. `start` can be null only if there are none.
     unsafe {
         let bytes = if length == 0 { &[] } else { std::slice::from_raw_parts(start, length) };

@@ -208,3 +208,25 @@ fn quadratic_compilations_move_a_transaction_to_a_job() {
     let lines = lines.each_ref().map(String::as_str);
     assert_eq!((partition.run_lines(&lines, &[]).as_str(), partition.round_count), ("*2 :0 :1", 1));
 }
+
+#[test]
+fn only_a_loop_over_a_long_string_moves_its_script_to_a_job() {
+    let mut partition = Partition::default();
+    partition.work_limit = Some(16_384);
+    let digits = "1".repeat(60_000);
+    let cases = [
+        ("for i = 1, 1000 do ARGV[1]:lower() end".to_owned(), digits.as_str(), 1),
+        (format!("local text = '{digits}' for i = 1, 1000 do local number = text + 0 end"), "", 1),
+        ("for i = 1, 1000 do ARGV[1]:lower() end".to_owned(), "short", 0),
+        ("local length = #ARGV[1]".to_owned(), digits.as_str(), 0),
+    ];
+    for (index, (body, argument, expected_round_count)) in cases.into_iter().enumerate() {
+        let source = format!("{body} return 1");
+        // The later runs find the function compiled, and the argument interned.
+        for _ in 0..10 {
+            let reply = partition.run_command(&["EVAL_RO", &source, "0", argument].map(str::as_bytes), None);
+            let result = (format_reply(&reply), partition.round_count);
+            assert_eq!(result, (":1".to_owned(), expected_round_count), "case {index}");
+        }
+    }
+}

@@ -112,4 +112,11 @@ fn proxy_answers_like_a_server() {
     let mut client = proxy.connect();
     client.assert_replies(&[("WAIT 2 100", "2"), ("WAIT x y", "-ERR value is not an integer")]);
     client.assert_replies(&[("CONFIG GET maxmemory-policy", "[maxmemory-policy noeviction]")]);
+    for endpoint in &endpoints {
+        let reply = PlainClient::connect(&endpoint.address).execute_pipeline(&["CLIENT INFO"]).concat();
+        // valkey-py converts each of these to an integer.
+        for name in "age idle db sub psub multi qbuf qbuf-free obl argv-mem oll omem tot-mem".split(' ') {
+            assert!(reply.contains(&format!(" {name}=")), "{reply} lacks {name}");
+        }
+    }
 }
