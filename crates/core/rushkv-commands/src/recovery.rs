@@ -39,7 +39,7 @@ pub struct KnownHistory {
 impl KnownHistory {
     /// Returns an offset with which the entry at `next_version` exceeds every version of the lost part, whatever `now` is.
     ///
-    /// The lost part may also have raised its own offset by this function. `now` covers that case.
+    /// The lost part may also have raised its own offset by this function. `now` covers that case, unless that offset is still ahead of it.
     pub fn compute_version_offset(self, now: WallTime, next_version: Version) -> u64 {
         let elapsed_ms = if self.time == 0 { 0 } else { now.saturating_sub(self.time) };
         let offset = self.version.0.saturating_add(elapsed_ms.saturating_mul(1000));

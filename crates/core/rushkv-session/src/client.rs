@@ -50,7 +50,7 @@ pub(crate) fn parse_name(subject: &str, name: &[u8]) -> CommandResult<String> {
     Ok(String::from_utf8_lossy(name).into_owned())
 }
 
-impl<WatchState> Session<WatchState> {
+impl<WatchState: Default> Session<WatchState> {
     pub(crate) fn handle_client_command<'a>(
         &mut self,
         arguments: &[&[u8]],

@@ -11,14 +11,14 @@ use crate::frontend::topology::split_address;
 const MIN_SILENCE_DURATION: Duration = Duration::from_secs(1);
 
 impl Server {
-    /// Returns whether the managers and all backups of a partition that this server leads have stopped answering.
-    /// The cluster has then probably moved that partition, and this server cannot learn it. The primary of a partition
+    /// Returns whether the managers and a backup of each partition that this server leads have stopped answering.
+    /// The cluster has then probably moved those partitions, and this server cannot learn it. The primary of a partition
     /// whose members all work is not isolated, because clients need its slot map to reach that partition.
     pub(crate) fn detect_isolation(&mut self) -> bool {
         if !self.topology.is_health_outdated(self.now)
             || !self
                 .iter_led_partitions(PartitionId::FIRST)
-                .any(|partition| self.are_backups_silent(partition))
+                .any(|partition| self.find_silent_backup(partition).is_some())
         {
             return false;
         }
@@ -26,28 +26,25 @@ impl Server {
         self.replicator.watch_peers();
         self.iter_led_partitions(PartitionId::FIRST).all(|partition| {
             let backups = &self.replicator.get_map().partitions[partition].backups;
-            backups.is_empty() || backups.iter().any(|&backup| self.is_peer_silent(backup))
+            backups.is_empty() || self.find_silent_backup(partition).is_some()
         })
     }
 
-    fn is_peer_silent(&self, peer: Member) -> bool {
-        self.replicator.get_peer_silence(peer).is_some_and(|duration| duration >= MIN_SILENCE_DURATION)
+    fn find_silent_backup(&self, partition: PartitionId) -> Option<Member> {
+        self.replicator.get_map().partitions[partition].backups.iter().copied().find(|&backup| {
+            self.replicator.get_peer_silence(backup).is_some_and(|duration| duration >= MIN_SILENCE_DURATION)
+        })
     }
 
-    fn are_backups_silent(&self, partition: PartitionId) -> bool {
-        let backups = &self.replicator.get_map().partitions[partition].backups;
-        !backups.is_empty() && backups.iter().all(|&backup| self.is_peer_silent(backup))
-    }
-
-    /// Returns whether this server leads `partition`, and hears neither its backups nor a manager.
+    /// Returns whether this server leads `partition`, and can serve no request, because a backup and the managers are silent.
     #[inline]
     pub(crate) fn is_isolated_primary(&self, partition: PartitionId) -> bool {
         self.topology.is_health_outdated(self.now)
             && self.is_map_primary(partition)
-            && self.are_backups_silent(partition)
+            && self.find_silent_backup(partition).is_some()
     }
 
-    /// Redirects a new request to a backup instead of holding it, if the managers and its partition's backups are silent.
+    /// Redirects a new request to a silent backup, which may have taken over, if this server is an isolated primary.
     /// Returns whether it did. Some libraries reload the slot map only after a redirect or a failed connect.
     #[inline]
     pub(crate) fn redirect_if_isolated(&mut self, host: &mut dyn Host, header: &RequestHeader) -> bool {
@@ -61,7 +58,8 @@ impl Server {
             return false;
         }
         let map = self.replicator.get_map();
-        let Some(record) = map.stores.get(&map.partitions[partition].backups[0].store) else { return false };
+        let record = self.find_silent_backup(partition).and_then(|backup| map.stores.get(&backup.store));
+        let Some(record) = record else { return false };
         let (backup_host, port) = split_address(&record.info.client_address);
         self.counters.redirects += 1;
         host.count_event("server_isolated_redirect");

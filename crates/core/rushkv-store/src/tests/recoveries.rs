@@ -116,6 +116,19 @@ fn each_forced_recovery_raises_the_versions_once_although_the_clock_is_behind() 
 }
 
 #[test]
+#[should_panic(expected = "the version has decreased")]
+fn known_issue_recovery_without_any_member_lowers_the_versions_of_a_recent_recovery() {
+    let mut harness = create_harness();
+    harness.run_command("RKV.ADVANCE key");
+    assert!(record_recovery(&mut harness, 5));
+    let lost_version = write_key(&mut harness);
+    let mut harness = create_harness();
+    harness.wall_time += HOUR_MS;
+    assert!(record_recovery(&mut harness, 9));
+    assert!(write_key(&mut harness) > lost_version, "the version has decreased");
+}
+
+#[test]
 fn promotion_exceeds_the_lost_versions_although_the_clock_is_behind() {
     let mut harness = create_harness();
     harness.run_command("RKV.ADVANCE key");

@@ -122,6 +122,28 @@ fn isolated_primary_sends_clients_away_and_withholds_its_slot_map() {
 }
 
 #[test]
+fn primary_that_reaches_only_one_backup_sends_clients_to_the_other() {
+    for reachable_index in [1, 2] {
+        run_script(|script| {
+            let members = script.get_members();
+            let (primary, successor) = (members[0], members[3 - reachable_index]);
+            let session = script.open_session(primary);
+            script.run_for(1_000);
+            let majority = [&MANAGERS[..], &[successor]].concat();
+            script.cut_link(&[primary, members[reachable_index]], &majority, 9_000);
+            script.execute_in_session(session, "GET {s}:a");
+            script.run_for(3_000);
+            script.send_lines(session, "SET {s}:a 1");
+            script.run_for(100);
+            let reply =
+                String::from_utf8_lossy(&script.simulation.operator.sessions[&session].0).into_owned();
+            let address = &script.simulation.world.machines[successor].client_address;
+            assert!(reply.starts_with("-MOVED") && reply.trim_end().ends_with(address.as_str()), "{reply}");
+        });
+    }
+}
+
+#[test]
 fn primary_that_is_isolated_before_its_first_health_report_sends_clients_away() {
     let mut script = Script::start_prepared_cluster(
         1,
