@@ -6,7 +6,9 @@
   Both sides are sums of hashes, grouped by a rounded deadline, so memory does not grow with the keys, and groups that may have expired are not compared.
   The progress of a partition stores its sums, so a repetition restores the changed partitions again.
 - **Tests:** `restore_fails_after_the_write_of_an_application_and_its_repetition_undoes_that`, `restore_fails_if_an_application_writes_during_or_after_the_restore_of_a_key`. Against false alarms: `restore_succeeds_while_its_keys_and_fields_expire`.
-- **Cost:** one scan and two reads per key. Two more commands per collection, and 16 bytes and a tree entry per hash with expiring fields. A repetition skips no partition with over 256 of those.
+- **Cost:** one scan and two reads per key. Measured with 400,000 small keys, a quarter of them hashes, in three alternating runs on a saturated machine: 16.9 to 18.8 s instead of 13.3 to 14.9,
+  7.2 to 7.9 CPU-seconds on the servers instead of 4.4 to 5.6, and 2.1 to 2.4 in the command instead of 1.4 to 1.5.
+  Two more commands per collection, and 16 bytes and a tree entry per hash with expiring fields. A repetition skips no partition with over 256 of those.
   Not checked: a key or a hash with a deadline before the check, or up to 2 s and a sixteenth of the run's duration after it.
 
 | Rejected option (reasoned) | Why |

@@ -1,7 +1,9 @@
 //! What an agent knows about both sides of one partition.
 
 use rushkv_types::retention::{LogCursor, LogGap};
-use rushkv_types::standby::{Activation, ControlRecord, ReplicaPosition, Role, TransferStatus};
+use rushkv_types::standby::{
+    Activation, ControlHistory, ControlRecord, ReplicaPosition, Role, TransferStatus,
+};
 
 /// One of the two clusters of an agent. They are symmetric.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -126,6 +128,25 @@ impl PairStatus {
         }
     }
 
+    /// Returns whether a full disk keeps the complete copy from storing any write, including the deletions that would free it.
+    pub fn is_copy_full(&self) -> bool {
+        let status = self.find_source().and_then(|source| self.get_status(source.get_other()));
+        self.get_state() == PairState::Following && status.is_some_and(|status| status.details.has_full_disk)
+    }
+
+    /// Returns whether the other side may have been promoted without any key, after `side` became active.
+    pub(crate) fn has_empty_successor(&self, side: Side) -> bool {
+        let Some((status, other)) = self.get_status(side).zip(self.get_status(side.get_other())) else {
+            return false;
+        };
+        let generation = status.details.history.activation.map_or(0, |point| point.generation);
+        let ControlHistory { activation, uncopied_period, .. } = &other.details.history;
+        // The promotion of a sealed or superseded side has no position either, but ends a period that it has not copied.
+        other.record.as_ref().is_some_and(|record| record.role == Role::Active(Activation::Promotion(None)))
+            && uncopied_period.is_none()
+            && activation.is_some_and(|point| point.was_standby && point.generation > generation)
+    }
+
     /// Returns the point in the log of the superseded `side` after which the other side lacks its writes, if it is known.
     pub fn find_lost_position(&self, side: Side) -> Option<ReplicaPosition> {
         let activation = self.get_status(side)?.details.history.activation;
@@ -137,6 +158,7 @@ impl PairStatus {
         };
         match self.find_record(side.get_other())?.role {
             Role::Active(Activation::Promotion(Some(position))) if !is_outdated(position) => Some(position),
+            _ if self.has_empty_successor(side) => None,
             _ => Some(ReplicaPosition { cursor: activation?.cursor, time: 0 }),
         }
     }

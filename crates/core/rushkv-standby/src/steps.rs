@@ -208,7 +208,8 @@ impl PairStatus {
         }
     }
 
-    /// Returns whether the other side has had a forced recovery since `side` last copied from it, or is not the cluster that it copied.
+    /// Returns whether the other side has had a forced recovery since `side` last copied from it, is not the cluster that it copied,
+    /// or was promoted without its keys.
     fn may_have_lost_writes(&self, side: Side) -> bool {
         let Some((source, record)) = self.get_status(side.get_other()).zip(self.find_record(side)) else {
             let record = self.get_status(side).and_then(|status| status.record.as_ref());
@@ -219,6 +220,7 @@ impl PairStatus {
             |position: ReplicaPosition| position.cursor.recovery_epoch < source.cursor.recovery_epoch;
         self.find_gap() == Some(LogGap::Diverged)
             || record.role.get_position().is_some_and(is_recovered)
+            || record.role == Role::Superseded && self.has_empty_successor(side)
             // A partition loses its record only together with its data.
             || source.record.is_none() && !record.role.is_seeding()
     }
@@ -250,7 +252,9 @@ impl PairStatus {
             matches!(self.get_state(), PairState::Following | PairState::Seeding | PairState::Switching);
         let is_emptied = self.find_record(side).is_some_and(|record| record.role == Role::Empty);
         match &target.record {
-            _ if is_attached => return Ok(None),
+            _ if is_attached && (replacement == Replacement::None || !self.is_copy_full()) => {
+                return Ok(None);
+            }
             _ if is_emptied => {}
             None if target.key_count > 0 => {
                 return Err("has keys on the standby, which must be an empty cluster");
@@ -260,7 +264,7 @@ impl PairStatus {
             }
             Some(_) if replacement != Replacement::All && self.may_have_lost_writes(side) => {
                 return Err(
-                    "has a copy that may be the only one with the writes that its source has lost; promote it, \
+                    "has a copy that may be the only one with writes that the active side lacks; promote it, \
                      or pass --replace --accept-data-loss",
                 );
             }

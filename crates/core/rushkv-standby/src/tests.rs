@@ -251,6 +251,20 @@ fn gap_is_found_without_a_replicating_agent_and_a_diverged_copy_needs_a_confirma
 }
 
 #[test]
+fn former_side_has_the_only_copy_after_the_promotion_of_an_incomplete_one() {
+    let mut model = Model::new();
+    model.run_goal([EAST, WEST], PROMOTE).unwrap();
+    model.replicate_pair([EAST, WEST]);
+    model.run_goal([WEST, EAST], ATTACH).unwrap();
+    for _ in 0..2 {
+        model.run_goal([WEST, EAST], Goal::PromoteIncomplete(Side::Second)).unwrap();
+        let pair = model.replicate_pair([WEST, EAST]);
+        assert_eq!((pair.get_state(), pair.find_lost_position(Side::First)), (PairState::Superseded, None));
+        assert!(model.run_goal([EAST, WEST], ATTACH).unwrap_err().contains("may be the only one"));
+    }
+}
+
+#[test]
 fn copy_of_another_cluster_needs_a_confirmation() {
     let mut model = Model::new();
     assert!(model.run_goal([NORTH, WEST], ATTACH).unwrap_err().contains("may be the only one"));

@@ -230,6 +230,7 @@ pub async fn restore_archive(
                 .iter()
                 .any(|server| server.max_feature_version.is_some_and(|version| version < FeatureVersion::V2)),
     };
+    restore.source.install_cleanup()?;
     let target_partitions = restore.list_target_partitions().into_iter();
     check_partitions(&restore.client, &status, target_partitions, options.accept_early_expiry)
         .await

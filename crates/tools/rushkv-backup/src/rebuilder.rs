@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::hash::{DefaultHasher, Hasher};
 use std::path::{Path, PathBuf};
+use std::sync::LazyLock;
 
 use anyhow::{Context, bail};
 use rushkv_archive::{ArchiveProgress, KeySelection, PartitionListing, RestoreEnd, RestorePlan};
@@ -10,11 +11,17 @@ use rushkv_store::ExportCursor;
 use rushkv_types::storage::{Engine, StorageResult};
 use rushkv_types::{PartitionId, ReplicaId, WallTime};
 use tempfile::TempDir;
+use tokio::signal::unix::{SignalKind, signal};
 
 use super::archive::Archive;
 
 const REPLICA: ReplicaId = ReplicaId(1);
 const CHUNK_BYTES: usize = 256 << 10;
+const CLEANUP_ATTEMPT_COUNT: usize = 3;
+
+/// Starts the names of this process's scratch directories.
+static SCRATCH_PREFIX: LazyLock<String> =
+    LazyLock::new(|| format!("rushkv-restore-{:x}-", rushkv_client::draw_client_seed()));
 
 /// Creates an engine in an empty directory. Only the executable links one.
 pub type OpenEngine = fn(&Path) -> StorageResult<Box<dyn Engine>>;
@@ -59,8 +66,37 @@ impl RebuiltKeys {
 }
 
 impl Rebuilder {
+    /// Makes SIGINT and SIGTERM delete the rebuilt keys before they end the process.
+    pub fn install_cleanup(&self) -> std::io::Result<()> {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        let directory = self.scratch_directory.clone();
+        let wait_for_signal = async || {
+            let (interrupt, terminate) = (SignalKind::interrupt(), SignalKind::terminate());
+            let (mut interrupts, mut terminations) = (signal(interrupt).ok()?, signal(terminate).ok()?);
+            tokio::select! {
+                _ = interrupts.recv() => Some(interrupt),
+                _ = terminations.recv() => Some(terminate),
+            }
+        };
+        std::thread::spawn(move || {
+            let Some(kind) = runtime.block_on(wait_for_signal()) else { return };
+            // An engine can create a file during the deletion of its directory.
+            for _ in 0..CLEANUP_ATTEMPT_COUNT {
+                let entries = directory.read_dir().into_iter().flatten().flatten();
+                for entry in
+                    entries.filter(|entry| entry.file_name().to_string_lossy().starts_with(&*SCRATCH_PREFIX))
+                {
+                    std::fs::remove_dir_all(entry.path()).ok();
+                }
+            }
+            // SAFETY: It has no preconditions. `exit` would run the destructors of an engine that other threads still use.
+            unsafe { libc::_exit(128 + kind.as_raw_value()) }
+        });
+        Ok(())
+    }
+
     pub fn create_scratch_directory(&self) -> anyhow::Result<TempDir> {
-        TempDir::with_prefix_in("rushkv-restore-", &self.scratch_directory)
+        TempDir::with_prefix_in(&*SCRATCH_PREFIX, &self.scratch_directory)
             .with_context(|| format!("cannot create a directory in {}", self.scratch_directory.display()))
     }
 

@@ -327,6 +327,32 @@ fn attach_standby(active: &SecureCluster, archive_option: &str) -> SecureCluster
     standby
 }
 
+#[test]
+fn copy_on_a_full_disk_fails_the_status_and_can_be_replaced() {
+    let directories = [(); 2].map(|()| create_memory_directory());
+    let options = directories.each_ref().map(|directory| format!("archive={}", directory.path().display()));
+    let active = start_archived_cluster(&options[..1]);
+    let standby = attach_standby(&active, &options[1]);
+    drop(start_replication(&active, &standby, ""));
+    standby.set_faults("server-0", &["full-disk"]).unwrap();
+    let wait_for_failed_status = |expected: &str| {
+        let check_output = || {
+            let output = create_standby_command(&active, &standby, "status").output()?;
+            ensure!(
+                !output.status.success() && str::from_utf8(&output.stdout)?.contains(expected),
+                "{output:?}"
+            );
+            Ok(())
+        };
+        wait_until(TIMEOUT, check_output).unwrap()
+    };
+    wait_for_failed_status("4 copies store no write");
+    wait_for_standby_output(&active, &standby, "attach --replace", "");
+    wait_for_failed_status("4 seeding");
+    standby.set_faults("server-0", &[]).unwrap();
+    start_replication(&active, &standby, "");
+}
+
 /// Waits until a preview of the restore with `options` fails with `expected`.
 fn wait_for_refused_restore(target: &SecureCluster, options: &str, expected: &str) {
     let check_preview = || {
@@ -405,7 +431,7 @@ fn restore_that_is_repeated_after_a_promotion_and_a_failback_skips_no_partition(
         &format!("--partitions {}", find_partition("rushkv:restore-progress")),
     ));
     wait_for_standby_output(&first, &second, "promote --accept-data-loss --discard-seeding", "");
-    wait_for_standby_output(&second, &first, "attach --replace", "");
+    wait_for_standby_output(&second, &first, "attach --replace --accept-data-loss", "");
     let _agent = start_replication(&second, &first, "");
     wait_for_standby_output(&second, &first, "switch", "");
     first.run_admin_line(&restore).unwrap();
@@ -850,6 +876,31 @@ fn restore_fails_after_the_write_of_an_application_and_its_repetition_undoes_tha
     assert_eq!(cluster.execute_line(&format!("EXISTS {created_key}")).as_integer(), Some(0));
     assert_eq!(cluster.execute_line(&format!("LINDEX {changed_key} 0")).as_bytes(), Some(&b"item"[..]));
     assert_eq!(cluster.execute_line(&format!("EXISTS {deleted_key}")).as_integer(), Some(1));
+}
+
+#[test]
+fn terminated_restore_deletes_its_rebuilt_keys() {
+    let directory = create_memory_directory();
+    let cluster = start_archived_cluster(&[format!("archive={}", directory.path().display())]);
+    let archive = format!("--archive={}", directory.path().display());
+    cluster.execute_line(&format!("SET large {}", "v".repeat(7 << 20)));
+    let time = wait_for_archive(&cluster, &archive);
+    cluster.execute_line("DEL large");
+    let restore =
+        format!("archive restore {archive} --time {time} --hash-key large --apply --max-rate=64KiB");
+    let mut process = start_admin(&cluster, &restore);
+    let check_key =
+        || (cluster.execute_line("EXISTS large").as_integer() == Some(1)).then_some(()).context("absent");
+    wait_until(TIMEOUT, check_key).unwrap();
+    let count_directories = || {
+        let names = cluster.directory.path().read_dir().unwrap().map(|entry| entry.unwrap().file_name());
+        names.filter(|name| name.as_encoded_bytes().starts_with(b"rushkv-restore-")).count()
+    };
+    assert_eq!(count_directories(), 1);
+    // SAFETY: The process is a child that has not been reaped.
+    assert_eq!(unsafe { libc::kill(process.0.id() as i32, libc::SIGTERM) }, 0);
+    assert!(!process.0.wait().unwrap().success());
+    assert_eq!(count_directories(), 0);
 }
 
 #[test]

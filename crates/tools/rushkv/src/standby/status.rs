@@ -24,7 +24,9 @@ fn group_partitions(agent: &Agent) -> BTreeMap<PairState, Vec<PartitionId>> {
 
 /// Returns whether every partition has a complete copy that follows.
 pub fn is_healthy(agent: &Agent) -> bool {
-    agent.iter_partitions().all(|(_, pair, _)| pair.get_state() == PairState::Following)
+    agent
+        .iter_partitions()
+        .all(|(_, pair, _)| pair.get_state() == PairState::Following && !pair.is_copy_full())
 }
 
 /// Returns the error of some partition whose last call has failed.
@@ -112,6 +114,13 @@ pub fn format_status(agent: &Agent) -> String {
             );
         }
     }
+    let full_count = agent.iter_partitions().filter(|(_, pair, _)| pair.is_copy_full()).count();
+    lines.extend((full_count > 0).then(|| {
+        format!(
+            "{full_count} copies store no write, not even a deletion, because a member has a full disk; add space to it, or delete \
+             keys on the active side and run `standby attach --replace`"
+        )
+    }));
     lines.extend(find_error(agent));
     lines.join("\n")
 }
