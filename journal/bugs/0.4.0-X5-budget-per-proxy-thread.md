@@ -8,6 +8,7 @@
 - **A regression of that fix:** 48 clients that kept reading values of 4 MB were closed after 2 s. Their replies may fill three quarters of the budget, so the pressure never fell. Large replies now get no memory in the
   last 1.5 s before connections would be closed. `valkey-benchmark -t get -r 8 -c 48 -P 8 -n 800` on such values lost its connections in two of two runs without that, and
   finished in one run with it. `clients_that_keep_reading_large_replies_are_not_closed` has a similar load, but passes without the fix too.
+  With 72 readers and `--memory 192MiB`, it failed without the fix in only one of two runs, because a busy proxy refills the memory too slowly. So `large_replies_get_no_memory_before_connections_are_closed` tests the rule itself.
 - **A second regression,** found by a tester (a model): beside those readers, a `SET` of 70 KB waited for 2 to 7 s, because only replies got memory under high pressure. Requests of up to 1 MiB now do too, and the longest wait
   fell from 3.0 and 2.0 s to 0.6 s (measured alternately). The test is `request_of_medium_size_closes_no_client_that_reads_late`. A larger request still waits.
 - **Cost:** a default proxy of four threads applies backpressure at a quarter of the former use. A thread publishes its changes in steps of 256 KiB, so the total is exact only to that size per thread.

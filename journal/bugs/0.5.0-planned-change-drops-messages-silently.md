@@ -9,4 +9,4 @@
 - **Test:** `planned_change_that_loses_messages_disconnects_their_subscriber` replaces the expected failure, which required delivery without a disconnect. The swarm allowed no eviction, and now allows one per such announcement.
   The scripts of ordinary planned changes still require every message and no eviction.
 - **Cost:** all subscribers of the partition and of patterns are disconnected, even if the successor discards the request.
-- **Open:** a message for a channel of another partition. Its subscribers may have no link to this server.
+- **Open:** a message for a channel of another partition. Its subscribers may have no link to this server. The expected failure is `known_issue_slow_relay_of_a_stopping_server_is_lost`.

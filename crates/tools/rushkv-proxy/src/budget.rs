@@ -378,3 +378,30 @@ impl Drop for MemoryAccount {
         self.budget.connection_count.update(|count| count - 1);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn large_replies_get_no_memory_before_connections_are_closed() {
+        let (shared, charge) = (SharedBudget::new(256 << 20), Arc::default());
+        let budget = MemoryBudget::new(shared.clone());
+        budget.connection_count.set(1);
+        let account = MemoryAccount { budget, id: 1, charge, backlog_bytes: Cell::new(0) };
+        account.set_charge(Usage { total_bytes: 160 << 20, buffered_bytes: 160 << 20 });
+        for (remaining_duration, expected_bytes) in [(DRAIN_DURATION * 100, 32 << 20), (DRAIN_DURATION, 0)] {
+            // A stall of the test until the deadline invalidates the attempt.
+            let max_bytes = std::iter::repeat_with(|| {
+                let deadline = Instant::now() + remaining_duration;
+                *lock_mutex(&shared.admission_deadline) = Some(deadline);
+                Some(account.get_max_reply_bytes()).filter(|_| Instant::now() < deadline)
+            });
+            assert_eq!(
+                max_bytes.flatten().next(),
+                Some(expected_bytes),
+                "{remaining_duration:?} before the deadline"
+            );
+        }
+    }
+}

@@ -261,3 +261,25 @@ fn expired_event_is_on_time_after_a_change_of_primary() {
 fn expired_event_is_on_time_for_a_key_from_before_the_subscription() {
     check_expired_event(None);
 }
+
+#[test]
+#[should_panic(expected = "the connected subscriber has missed the relayed message")]
+fn known_issue_slow_relay_of_a_stopping_server_is_lost() {
+    let script = &mut Script::start_cluster(1, |plan| {
+        plan.topology.partition_count = 3;
+        (plan.tuning.min_failure_timeout_ms, plan.tuning.max_failure_timeout_ms) = (3_000, 3_000);
+    });
+    let [source, first, second] = script.get_members();
+    let [publisher, subscriber] = [source, first].map(|server| script.open_session(server));
+    // The key `b` is in the first partition, and the channel `a` in the last.
+    let command = r#"EVAL "redis.call('PUBLISH','a','message')" 1 b"#;
+    script.execute_in_session(subscriber, "SUBSCRIBE a");
+    script.execute_in_session(publisher, command);
+    assert!(script.read_session_text(subscriber).contains("message"));
+    script.impair_link(&[source], &[first, second], LinkEffect::DelayMs(600), 10_000);
+    assert_eq!(script.execute_in_session(publisher, command), "null");
+    script.inject_fault(&[source], FaultKind::Shutdown, 30_000);
+    script.run_for(20_000);
+    let session = &script.simulation.operator.sessions[&subscriber];
+    assert!(session.1 || !session.0.is_empty(), "the connected subscriber has missed the relayed message");
+}
