@@ -9,4 +9,7 @@ In all three, the product did what its manual says, and the simulated operator o
 | 270332038 | Two members stay on one host for 176 s | The only server of the third host has a damaged table, and a forced recovery has ignored it. The managers keep its data, and the status says so. The operator followed that advice only in an unhealthy cluster | It also does while members share a host, under the same conditions. `members_stay_on_one_host.json` failed for its first seed |
 | 270340132 | The restore of the archive's end is refused | A write committed while the oracle waited for the earlier ones. After a gap, its log object was uploaded before the snapshot of its generation, so the refusal was right | Within the same deadline, the oracle waits while the restore is refused and no chain has the latest write. A refusal beside a complete chain still fails at once |
 
+The third was confirmed on b576da35 with only the new oracle: the timeline is the same, the missing snapshot follows 0.56 s later, and all restores then equal the committed writes. Later changes have altered its timing, and 40 latency
+seeds of its plan did not reach that state again, so it has no regression plan. The probe `sim_archive_end_awaits_snapshot` counts it.
+
 **Wrong guess:** the rollback of the managers in the second seed looked like its cause.
