@@ -10,4 +10,3 @@
   Expected failure: `test_uncertain_write_behind_a_large_one_does_not_pass_a_write_of_another_proxy`.
 - **Also open, now with tests:** `test_hedged_read_does_not_pass_an_uncertain_script_that_is_running`, because a backup cannot know a write that is not logged.
   `known_issue_native_retry_is_applied_twice_after_a_salvage`, because a retry looks like a new write, so the partition would have to refuse all of them.
-  `known_issue_stop_of_both_clocks_extends_the_deadline_of_a_native_write`.

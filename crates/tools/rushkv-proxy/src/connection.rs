@@ -672,9 +672,7 @@ impl<Stream: AsyncRead + AsyncWrite + Unpin> Connection<Stream> {
         self.admission.record_execution(&mut session.requests, offset, stop == Stop::NeedsInput);
         self.admission.end_pass(&session.requests, request_count - shed_count, was_empty, now);
         // A grant covers one request.
-        if offset > 0 {
-            self.granted_bytes = 0;
-        }
+        self.granted_bytes = if offset == 0 { self.granted_bytes } else { 0 };
         self.socket.input.consume_bytes(offset);
         stop
     }

@@ -2,7 +2,9 @@
 
 use std::ops::Range;
 
-use rushkv_commands::{Keyspace, ONCE_RETENTION_MS};
+use rushkv_commands::{Keyspace, ONCE_RETENTION_MS, Request, RequestBody, resolve_command};
+use rushkv_resp::Protocol;
+use rushkv_resp::native::Envelope;
 use rushkv_types::retention::LogCursor;
 use rushkv_types::standby::{Activation, ControlHistory, ControlRecord, Location, ReplicaPosition, Role};
 use rushkv_types::storage::{Engine, LostTables, StorageResult, WriteBatch};
@@ -201,6 +203,33 @@ fn salvage_refuses_only_the_requests_whose_records_it_may_have_lost() {
         .partition(|reply| reply.contains("may have been executed"));
     assert!(!refusals.is_empty() && !repetitions.is_empty());
     assert!((0..40).all(|index| harness.run_command(&format!("GET key{index}")) == "$1\r\n1\r\n"));
+}
+
+/// Runs and commits an attempt of `INCR key` with `envelope`.
+fn run_native_increment(harness: &mut Harness, envelope: Envelope) {
+    let command = resolve_command(&[b"INCR", b"key"]).unwrap();
+    let request = Request::new(RequestBody::Command(command), Some(envelope), Protocol::Resp2);
+    let payload =
+        run_with_loads(harness, |store, call| match store.execute_request(call, &request, &mut Vec::new()) {
+            Outcome::Waiting(ticket) => Err(ticket),
+            Outcome::Write(payload) => Ok(Some(payload.to_vec())),
+            _ => Ok(None),
+        });
+    harness.log.extend(payload);
+    harness.commit_version(harness.get_last_version());
+}
+
+#[test]
+#[should_panic(expected = "the retry has been applied again")]
+fn known_issue_native_retry_is_applied_twice_after_a_salvage() {
+    let mut harness = create_harness();
+    let envelope =
+        Envelope { client_id: 7, session_slot: 0, sequence: 1, expires_at: harness.wall_time + 60_000 };
+    (0..2).for_each(|_| run_native_increment(&mut harness, envelope));
+    assert_eq!(harness.run_command("GET key"), "$1\r\n1\r\n");
+    salvage_replica(&mut harness, layout::build_keyspace_range(REPLICA, Keyspace::Hidden, 0));
+    run_native_increment(&mut harness, envelope);
+    assert_ne!(harness.run_command("GET key"), "$1\r\n2\r\n", "the retry has been applied again");
 }
 
 #[test]

@@ -205,7 +205,8 @@ fn check_wait_for_closed_client(earlier_requests: &str, suffix: &[u8], later_req
     std::thread::sleep(std::time::Duration::from_millis(500));
     later.stream.write_all(later_request.as_bytes()).unwrap();
     // The earlier write ends with its timeout, after which the proxy sends its fence.
-    let mut writes = calls.iter().filter(|(_, envelope)| envelope.is_some());
+    let mut writes =
+        calls.iter().filter(|(commands, envelope)| envelope.is_some() && !commands.ends_with(suffix));
     let commands = writes.next().unwrap().0;
     assert!(commands.ends_with(b"FENCE\r\n"), "{later_request:?} has passed {earlier_requests:?}");
 }
