@@ -25,7 +25,7 @@ use super::admission::Admission;
 use super::blocking::{BlockingPhase, InputState, STOPPING_ERROR};
 use super::budget::{MemoryAccount, Usage};
 use super::input_monitor::InputMonitor;
-use super::memory_turns::{InputGrowth, REPLY_PERMIT, Turn};
+use super::memory_turns::{InputGrowth, REPLY_PERMIT, TURN_CHECK_INTERVAL, Turn};
 use super::pauses::{detect_recent_pause, detect_recent_stop};
 use super::pipeline_duration::PipelineDuration;
 use super::session::{Dispatch, Session};
@@ -317,7 +317,7 @@ impl<Stream: AsyncRead + AsyncWrite + Unpin> Connection<Stream> {
         let queued_bytes =
             self.session.state.transaction.as_ref().map_or(0, |queue| queue.get_frames().len());
         let (total_bytes, growth) = (queued_bytes + request_bytes, &mut self.input_growth);
-        growth.update_turn(total_bytes, now);
+        growth.update_turn(total_bytes, self.socket.tcp_state, now);
         let needs_grant = request_bytes > SMALL_TRANSFER_BYTES && self.granted_bytes == 0;
         let has_started = self.granted_bytes > 0 || queued_bytes > 0 && request_bytes > 0;
         let is_growing = has_started && growth.needs_admission(total_bytes);
@@ -817,6 +817,7 @@ impl<Stream: AsyncRead + AsyncWrite + Unpin> Connection<Stream> {
         let has_turn = self.input_growth.turn.needs_timer() || self.reply_turn.needs_timer();
         write_interval
             .or(output_delay)
+            .or(self.input_growth.turn.is_running().then_some(TURN_CHECK_INTERVAL))
             .or(pause_interval)
             .or((needs_timer || has_turn || self.is_stopping).then_some(check_interval))
     }

@@ -219,42 +219,78 @@ fn concurrent_large_requests_on_all_threads_close_no_connection() {
     proxy.assert_peak_memory_below(400 << 20);
 }
 
-/// Sends `requests` from 64 connections at once, which exceeds the budget, and requires `reply_count` replies on each.
-fn check_concurrent_input(requests: &[u8], reply_count: usize) {
+/// Sends `requests` from 64 connections at once, which exceeds the budget, with a pause of `delay_ms` after each MiB. Requires
+/// `reply_count` replies on each.
+fn check_concurrent_input(requests: &[u8], reply_count: usize, delay_ms: u64) {
     let address = format!("127.0.0.1:{}", crate::support::find_free_port());
     let (proxy, barrier) = (Proxy::start_at(&address), std::sync::Barrier::new(64));
     let (prefix, suffix) = requests.split_at(20_000);
-    std::thread::scope(|scope| {
-        for mut client in (0..64).map(|_| proxy.connect()) {
-            let barrier = &barrier;
-            scope.spawn(move || {
-                client.stream.write_all(prefix).unwrap();
-                barrier.wait();
-                for chunk in suffix.chunks(1 << 20) {
-                    client.stream.write_all(chunk).expect("the proxy has closed the connection");
-                    std::thread::sleep(Duration::from_millis(5));
-                }
-                assert!(
-                    (0..reply_count).all(|_| client.read_reply().is_some()),
-                    "the proxy has closed the connection"
-                );
-            });
-        }
+    let try_upload = |mut client: PlainClient| {
+        client.stream.write_all(prefix).unwrap();
+        barrier.wait();
+        let is_sent = suffix.chunks(1 << 20).all(|chunk| {
+            let result = client.stream.write_all(chunk);
+            std::thread::sleep(Duration::from_millis(delay_ms));
+            result.is_ok()
+        });
+        is_sent && (0..reply_count).all(|_| client.read_reply().is_some())
+    };
+    let results = std::thread::scope(|scope| {
+        let clients = [(); 64].map(|()| proxy.connect());
+        clients.map(|client| scope.spawn(|| try_upload(client))).map(|thread| thread.join().unwrap())
     });
+    assert!(!results.contains(&false), "the proxy has closed a connection");
+}
+
+fn build_request_with_many_arguments(value_count: usize) -> Vec<u8> {
+    let (mut request, value) = (Vec::new(), "x".repeat(10_000));
+    rushkv_resp::encode_request(&mut request, &[vec!["UNKNOWN"], vec![&value[..]; value_count]].concat());
+    request
+}
+
+#[test]
+#[should_panic(expected = "the proxy has closed a connection")]
+fn known_issue_slow_uploads_with_many_arguments_are_closed() {
+    check_concurrent_input(&build_request_with_many_arguments(1_200), 1, 600);
+}
+
+#[test]
+fn request_with_many_arguments_does_not_wait_for_a_whole_turn_of_each_slow_upload() {
+    let proxy = Proxy::start_at(&format!("127.0.0.1:{}", crate::support::find_free_port()));
+    // These hold over a quarter of the budget.
+    let _holders = [(); 5].map(|()| {
+        let mut client = proxy.connect();
+        client
+            .stream
+            .write_all(&[&b"*2\r\n$7\r\nUNKNOWN\r\n$8000000\r\n"[..], &[b'x'; 7_000_000]].concat())
+            .unwrap();
+        client
+    });
+    let request = build_request_with_many_arguments(30);
+    let _uploaders = [(); 40].map(|()| {
+        let mut client = proxy.connect();
+        client.stream.write_all(&request[..200_000]).unwrap();
+        client
+    });
+    std::thread::sleep(Duration::from_millis(200));
+    let mut client = proxy.connect();
+    // Their turns would take 20 s.
+    client.stream.set_read_timeout(Some(Duration::from_secs(12))).unwrap();
+    client.stream.write_all(&request).unwrap();
+    assert!(client.read_reply().is_some(), "the request has no reply");
 }
 
 #[test]
 fn concurrent_requests_with_many_arguments_close_no_connection() {
-    let (mut request, value) = (Vec::new(), "x".repeat(10_000));
-    rushkv_resp::encode_request(&mut request, &[&["UNKNOWN"][..], &[&value[..]; 800]].concat());
-    check_concurrent_input(&request, 1);
+    let request = build_request_with_many_arguments(800);
+    check_concurrent_input(&request, 1, 5);
 }
 
 #[test]
 fn concurrent_large_transactions_close_no_connection() {
     let mut request = Vec::new();
     rushkv_resp::encode_request(&mut request, &["SET", "key", &"x".repeat(10_000)]);
-    check_concurrent_input(&[&b"MULTI\r\n"[..], &request.repeat(800), b"DISCARD\r\n"].concat(), 802);
+    check_concurrent_input(&[&b"MULTI\r\n"[..], &request.repeat(800), b"DISCARD\r\n"].concat(), 802, 5);
 }
 
 #[test]
