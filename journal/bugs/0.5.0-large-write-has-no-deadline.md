@@ -3,6 +3,8 @@
 - **Found by** a tester (a model). See `0.4.0-D12-write-deadlines-fail-bulk-loads.md`.
 - **Cause:** the exemption of bulk loads counted the write's own size. But only replies to other requests extend its timeout.
 - **Fix:** only the other unfinished writes of its flow count.
+- **A regression,** found by a tester (a model): the first write of a bulk load got a deadline, and missed it beside its successors, which failed 13 of 36 pipelines at 50 Mbit/s. Its size still counts if input follows it.
+  Test: `first_write_of_a_bulk_load_has_no_deadline`.
 - **Tests:** `test_uncertain_large_write_of_a_proxy_does_not_pass_a_write_of_another_proxy`, `test_read_at_a_server_does_not_pass_a_large_uncertain_transaction`, `write_has_a_deadline_unless_its_flow_has_a_large_backlog`.
 - **Cost (calculated):** such a write must start within 0.95 to 1.2 s instead of 1.5 s, depending on the age of the connection's last time report. After an idle minute it is sent twice.
   `../write-fence.md` had rejected this for that cost, but the alternative is a lost write.

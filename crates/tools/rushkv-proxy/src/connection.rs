@@ -210,15 +210,12 @@ pub async fn serve_connection(
     }
     result?;
     let awaits_delivery = connection.is_stopping && !connection.socket.is_output_delivered()?;
-    // A client that closes before it has read the end of a TLS stream sends a reset instead of the acknowledgment.
-    if connection.socket.output.unwritten_pops.has_written_pop() {
-        let confirmation = timeout(POP_ACKNOWLEDGMENT_TIMEOUT, connection.socket.confirm_delivery(true));
-        Box::pin(confirmation).await.unwrap_or(Ok(()))?;
-    }
     connection.socket.shut_down_output().await?;
-    // Otherwise only the exit waits for the acknowledgment. A busy client sends that with its next request, which would get no reply.
+    // Only the exit waits for the acknowledgment. A busy client sends that with its next request, which would get no reply.
     if awaits_delivery {
         connection.socket.confirm_delivery(true).await?;
+    } else if connection.socket.output.unwritten_pops.has_written_pop() {
+        Box::pin(timeout(POP_ACKNOWLEDGMENT_TIMEOUT, connection.socket.confirm_delivery(true))).await??;
     }
     // After the exit, the next request would cause a reset, which destroys the replies that the client has not read.
     connection
@@ -588,6 +585,7 @@ impl<Stream: AsyncRead + AsyncWrite + Unpin> Connection<Stream> {
             self.account.get_max_reply_bytes()
         };
         let oldest_bytes = oldest_bytes.max(SMALL_TRANSFER_BYTES);
+        self.session.requests.has_unexecuted_input = !self.socket.input.get_bytes().is_empty();
         let has_memory = self.socket.output.get_byte_count() >= output_bytes
             || self.session.send_requests(ReplyAllowance { total_bytes, oldest_bytes });
         self.update_charge();

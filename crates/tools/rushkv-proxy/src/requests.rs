@@ -78,6 +78,8 @@ pub struct Requests {
     shed_step_count: usize,
     /// Whether the connection has an excess demand beside others.
     pub is_excess: bool,
+    /// Whether further requests have started to arrive.
+    pub has_unexecuted_input: bool,
 }
 
 impl Requests {
@@ -103,6 +105,7 @@ impl Requests {
             is_last_repeatable: false,
             shed_step_count: 0,
             is_excess: false,
+            has_unexecuted_input: false,
         }
     }
 
@@ -268,7 +271,8 @@ impl Requests {
         let is_resp3 = protocol == Protocol::Resp3;
         let has_memory = self.pipeline.send_batches(allowance, |request, batch| {
             let passing_count = if self.is_excess { EXCESS_PASSING_CALL_COUNT } else { 0 };
-            let flow = Some(Flow { id, call_count: self.sender.strong_count() - 1 + passing_count });
+            let call_count = self.sender.strong_count() - 1 + passing_count;
+            let flow = Some(Flow { id, call_count, is_continued: self.has_unexecuted_input });
             client.submit_batch(Request { is_resp3, flow, ..request }, batch, &self.sender)
         });
         if !has_memory && client.reply_timeout.is_some_and(|timeout| timeout.is_zero()) {

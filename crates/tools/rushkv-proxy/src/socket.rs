@@ -339,6 +339,12 @@ impl<Stream: AsyncRead + AsyncWrite + Unpin> Socket<Stream> {
 
     /// Ends the output, which must have been sent.
     pub async fn shut_down_output(&mut self) -> io::Result<()> {
+        // A client that closes with the `close_notify` of TLS unread sends a reset instead of the acknowledgment of its items.
+        if self.output.unwritten_pops.has_written_pop() {
+            self.stream.flush().await?;
+            self.needs_flush = false;
+            return self.tcp_state.shut_down_output();
+        }
         self.stream.shutdown().await
     }
 

@@ -32,6 +32,13 @@ impl TcpState {
         }
     }
 
+    /// Ends the output below any TLS.
+    pub fn shut_down_output(self) -> io::Result<()> {
+        let Some(fd) = self.0 else { return Ok(()) };
+        // SAFETY: The connection that holds this value also owns the socket.
+        SockRef::from(&unsafe { BorrowedFd::borrow_raw(fd) }).shutdown(std::net::Shutdown::Write)
+    }
+
     /// Returns the time since the latest bytes arrived, or zero if that is unknown.
     pub fn measure_input_age(self) -> std::time::Duration {
         // SAFETY: Zero is valid for every field, and the call writes at most `size` bytes.

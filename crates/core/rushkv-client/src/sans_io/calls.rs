@@ -94,6 +94,8 @@ pub(super) struct CallState {
     pub flow_id: Option<u64>,
     /// Its part of the backlog of its flow.
     backlog_bytes: usize,
+    /// See [`super::Flow::is_continued`].
+    is_continued: bool,
     /// Assigned when a write is first routed.
     pub envelope: Option<Envelope>,
     /// Differs from [`ReadMode::Primary`] while `server` is a backup.
@@ -205,10 +207,12 @@ impl<Token> CallTable<Token> {
     }
 
     /// Returns the total size of the other unfinished writes in the flow of the call `index` that have at least [`MIN_BACKLOG_CALL_BYTES`].
+    /// Its own size stands for the calls that are about to follow it.
     #[inline]
     pub fn get_backlog_bytes(&self, index: CallIndex) -> usize {
         let call = self.get_call(index);
-        call.flow_id.and_then(|id| self.backlog_bytes.get(&id)).map_or(0, |bytes| bytes - call.backlog_bytes)
+        let own_bytes = if call.is_continued { 0 } else { call.backlog_bytes };
+        call.flow_id.and_then(|id| self.backlog_bytes.get(&id)).map_or(0, |bytes| bytes - own_bytes)
     }
 
     pub fn insert_call(
@@ -248,6 +252,7 @@ impl<Token> CallTable<Token> {
         };
         entry.call = CallState {
             backlog_bytes,
+            is_continued: request.flow.is_some_and(|flow| flow.is_continued),
             request: buffer,
             watch_bytes: request.watches.as_bytes().len() as u32,
             watch_version: request.watch_version.map(Version),

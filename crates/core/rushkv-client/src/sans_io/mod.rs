@@ -148,6 +148,8 @@ pub struct Flow {
     pub id: u64,
     /// The number of its other unfinished calls.
     pub call_count: usize,
+    /// Whether further calls are about to follow, which compete with this one for the network.
+    pub is_continued: bool,
 }
 
 /// The final reply to a call. It may be a RESP error such as `WRONGTYPE`.

@@ -40,7 +40,8 @@ fn backlog_outlasts_the_reply_timeout_while_its_flow_gets_replies() {
     cluster.servers[2].is_slow = true;
     let slot = get_slot_range(PartitionId(2), PARTITION_COUNT).start;
     for call_count in 0..5_000 {
-        let (flow, commands) = (Some(Flow { id: 1, call_count }), format!("2 {call_count}"));
+        let (flow, commands) =
+            (Some(Flow { id: 1, call_count, is_continued: false }), format!("2 {call_count}"));
         let commands = commands.as_bytes();
         cluster.submit_request(Request { slot, is_write: true, flow, commands, ..Request::default() });
     }
@@ -70,7 +71,8 @@ fn write_has_a_deadline_unless_its_flow_has_a_large_backlog() {
         (&[(1, 1_000_000), (2, 1)], true),
     ] {
         for &(id, size) in writes {
-            let (flow, commands) = (Some(Flow { id, call_count: 0 }), format!("2 {}", "x".repeat(size)));
+            let (flow, commands) =
+                (Some(Flow { id, call_count: 0, is_continued: false }), format!("2 {}", "x".repeat(size)));
             let commands = commands.as_bytes();
             cluster.submit_request(Request { slot, is_write: true, flow, commands, ..Request::default() });
         }
@@ -82,6 +84,23 @@ fn write_has_a_deadline_unless_its_flow_has_a_large_backlog() {
             "{writes:?}"
         );
     }
+}
+
+#[test]
+fn first_write_of_a_bulk_load_has_no_deadline() {
+    let mut cluster = start_cluster(&FenceTable::default());
+    let (slot, commands) =
+        (get_slot_range(PartitionId(2), PARTITION_COUNT).start, format!("2 {}", "x".repeat(1_000_000)));
+    let flow = Some(Flow { id: 1, call_count: 0, is_continued: true });
+    cluster.submit_request(Request {
+        slot,
+        is_write: true,
+        flow,
+        commands: commands.as_bytes(),
+        ..Request::default()
+    });
+    cluster.advance_time(100);
+    assert!(cluster.servers[2].write_deadline >= Duration::from_secs(3_600));
 }
 
 #[test]
