@@ -13,3 +13,7 @@ The third was confirmed on b576da35 with only the new oracle: the timeline is th
 seeds of its plan did not reach that state again, so it has no regression plan. The probe `sim_archive_end_awaits_snapshot` counts it.
 
 **Wrong guess:** the rollback of the managers in the second seed looked like its cause.
+
+## The last fixes
+
+Do 100,000 further seeds pass after the last changes to disk stalls, stream deliveries, retained logs and redirects? That takes over an hour on eight idle cores, so it runs on one machine with 32.

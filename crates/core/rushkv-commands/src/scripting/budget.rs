@@ -9,7 +9,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 
 use mlua::{HookTriggers, Lua, VmState};
 
-use super::string_table::MAX_STRING_BYTES;
+use super::string_table::REMAINING_REUSE_BYTES;
 use crate::view::{MemoryObserver, View};
 
 /// The most instructions of one script.
@@ -25,9 +25,9 @@ const INSTRUCTIONS_PER_JOB_TICK: u32 = 32;
 pub(super) const INSTRUCTIONS_PER_WORK_UNIT: u64 = 8;
 /// The bytes that can be allocated and copied in the time of one instruction.
 pub(super) const BYTES_PER_INSTRUCTION: usize = 16;
-/// Without allocating, an instruction can move all data of a script, and each one can read its longest string. While other
-/// partitions wait for the script, a tick therefore costs one more instruction per this many of those bytes.
-const READ_BYTES_PER_INLINE_INSTRUCTION: usize = 128;
+/// An instruction can move or compare all data of a script without allocating. While other partitions wait for the
+/// script, each tick therefore costs one more instruction per this many bytes of that data.
+const HEAP_BYTES_PER_INLINE_INSTRUCTION: usize = 128;
 /// The least growth of the heap that starts a collection.
 const MIN_GARBAGE_BYTES: usize = 256 << 10;
 /// The growth of the memory after which its observer is told again.
@@ -56,8 +56,6 @@ pub(super) struct Usage {
     pub(super) has_stack_error: bool,
     /// The view limits the work, because the run occupies the event loop.
     pub(super) is_inline: bool,
-    /// The hook has been called during this inline run.
-    has_ticked: bool,
     /// Ends a run whose instructions are slow but allocate nothing, such as comparisons of long strings.
     cancellation: Option<Arc<AtomicBool>>,
     memory_observer: Option<MemoryObserver>,
@@ -72,6 +70,8 @@ pub(super) struct Usage {
     /// The largest size of the heap at a tick of the run, and the size at which an allocation fails.
     peak_bytes: usize,
     limit_bytes: usize,
+    /// The value of [`REMAINING_REUSE_BYTES`] at the last tick.
+    remaining_reuse_bytes: usize,
 }
 
 impl Usage {
@@ -156,7 +156,6 @@ impl Budget {
             stop: None,
             has_stack_error: false,
             is_inline,
-            has_ticked: false,
             cancellation: view.get_cancellation(),
             memory_observer: view.get_memory_observer(),
             observed_bytes: 0,
@@ -164,9 +163,17 @@ impl Budget {
             charged_bytes: initial_bytes,
             peak_bytes: initial_bytes,
             limit_bytes,
+            remaining_reuse_bytes: limit_bytes - initial_bytes,
             ..*usage
         };
+        REMAINING_REUSE_BYTES.set(is_inline.then_some(usage.remaining_reuse_bytes));
         lua.set_memory_limit(limit_bytes).map(drop)
+    }
+
+    /// Lifts the limits of [`Self::begin_run`].
+    pub(super) fn end_run(lua: &Lua) {
+        REMAINING_REUSE_BYTES.set(None);
+        lua.set_memory_limit(0).expect("the interpreter has its own allocator");
     }
 
     fn set_hook(&self, lua: &Lua, instruction_count: u32) -> mlua::Result<()> {
@@ -215,13 +222,12 @@ impl Budget {
         usage.peak_bytes = usage.peak_bytes.max(used_bytes);
         usage.report_memory(used_bytes);
         let mut extra_count = used_bytes.saturating_sub(usage.charged_bytes) / BYTES_PER_INSTRUCTION;
+        if let Some(remaining_bytes) = REMAINING_REUSE_BYTES.get() {
+            let old_bytes = std::mem::replace(&mut usage.remaining_reuse_bytes, remaining_bytes);
+            extra_count += (old_bytes - remaining_bytes) / BYTES_PER_INSTRUCTION;
+        }
         if usage.is_inline {
-            let mut read_bytes = used_bytes.saturating_sub(usage.initial_bytes);
-            // The first tick includes instructions of the previous run, and would stop a script that only stores a long string.
-            if instruction_count > 0 && std::mem::replace(&mut usage.has_ticked, true) {
-                read_bytes += instruction_count as usize * MAX_STRING_BYTES.get();
-            }
-            extra_count += read_bytes / READ_BYTES_PER_INLINE_INSTRUCTION;
+            extra_count += used_bytes.saturating_sub(usage.initial_bytes) / HEAP_BYTES_PER_INLINE_INSTRUCTION;
         }
         usage.charge_instructions(instruction_count + extra_count as u64)?;
         usage.collect_garbage_if_due(lua)

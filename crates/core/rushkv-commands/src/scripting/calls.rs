@@ -187,7 +187,7 @@ impl Session<'_> {
         let result = result.and_then(|()| {
             run_function(interpreter, function, &session, inputs, packs_arguments, &mut context.reply)
         });
-        interpreter.lua.set_memory_limit(0).expect("the interpreter has its own allocator");
+        Budget::end_run(&interpreter.lua);
         session.into_inner().finish_run(result)?;
         context.mutations.append_mutations(mutations);
         Ok(())

@@ -10,7 +10,6 @@ use super::budget::{Budget, INSTRUCTIONS_PER_TICK, Stop};
 use super::cache::{Digest, Script};
 use super::json_settings::SharedSettings;
 use super::libraries::{RandomState, create_native_functions};
-use super::string_table::MAX_STRING_BYTES;
 use crate::error::CommandError;
 
 const CHUNK_NAME: &str = "@user_script";
@@ -41,8 +40,7 @@ pub(super) struct Interpreter {
     /// Returns the result, or else an error message, and whether `redis.setresp` has selected RESP3.
     pub(super) runner: Function,
     environment: Table,
-    /// Each function, and the length of its longest literal.
-    compiled_scripts: BTreeMap<Digest, (RegistryKey, usize)>,
+    compiled_scripts: BTreeMap<Digest, RegistryKey>,
     compiled_bytes: usize,
 }
 
@@ -90,18 +88,16 @@ impl Interpreter {
             };
             CommandError::from(format!("ERR Error compiling script (new function): {message}"))
         };
-        if let Some((key, literal_bytes)) = self.compiled_scripts.get(&script.digest) {
-            MAX_STRING_BYTES.set(*literal_bytes);
+        if let Some(key) = self.compiled_scripts.get(&script.digest) {
             return self.lua.registry_value(key).map_err(describe_failure);
         }
-        MAX_STRING_BYTES.set(0);
         self.compiled_bytes += script.source.len() + COMPILED_OVERHEAD_BYTES;
         let chunk = self.lua.load(&script.source[script.shebang_length..]).set_name(CHUNK_NAME);
         // Lua does not validate bytecode.
         let chunk = chunk.set_mode(ChunkMode::Text).set_environment(self.environment.clone());
         let function = chunk.into_function().map_err(describe_failure)?;
-        let key = self.lua.create_registry_value(&function).map_err(describe_failure)?;
-        self.compiled_scripts.insert(script.digest, (key, MAX_STRING_BYTES.get()));
+        self.compiled_scripts
+            .insert(script.digest, self.lua.create_registry_value(&function).map_err(describe_failure)?);
         Ok(function)
     }
 }

@@ -216,6 +216,8 @@ impl ScriptEngine {
 
     /// The interpreter is outside the engine during `run`, so a panic drops it.
     fn use_interpreter<T>(&self, run: impl FnOnce(&mut Interpreter) -> T) -> T {
+        // A panic skips the end of its run.
+        string_table::REMAINING_REUSE_BYTES.set(None);
         let interpreter = self.interpreter.take().filter(|interpreter| !interpreter.is_full());
         let mut interpreter = interpreter.unwrap_or_else(Interpreter::new);
         let result = run(&mut interpreter);

@@ -21,8 +21,9 @@ const WHITE_MARKS: u8 = 0b11;
 const STRING_SWEEP_PHASE: u8 = 2;
 
 thread_local! {
-    /// The length of the longest string that the current script has used. Each compilation or run sets it first.
-    pub(super) static MAX_STRING_BYTES: Cell<usize> = const { Cell::new(0) };
+    /// The bytes of existing long strings that the current run may still compute again, which takes time but allocates nothing.
+    /// Beyond them, such a string fails like an allocation. It is `None` outside of a run on the event loop.
+    pub(super) static REMAINING_REUSE_BYTES: Cell<Option<usize>> = const { Cell::new(None) };
 }
 
 /// `lua_State`.
@@ -145,7 +146,6 @@ unsafe extern "C-unwind" fn intern_string(
     start: *const u8,
     length: usize,
 ) -> *mut StringHeader {
-    MAX_STRING_BYTES.set(MAX_STRING_BYTES.get().max(length));
     // SAFETY: Lua passes a valid thread and `length` bytes. `start` can be null only if there are none.
     unsafe {
         let bytes = if length == 0 { &[] } else { std::slice::from_raw_parts(start, length) };
@@ -156,6 +156,15 @@ unsafe extern "C-unwind" fn intern_string(
             if (*string).hash == hash
                 && std::slice::from_raw_parts(string.add(1).cast::<u8>(), (*string).length) == bytes
             {
+                if length >= MIN_LONG_STRING_BYTES
+                    && let Some(remaining_bytes) = REMAINING_REUSE_BYTES.get()
+                {
+                    if length > remaining_bytes {
+                        // No allocator provides this size.
+                        resize_block(thread, null_mut(), 0, usize::MAX);
+                    }
+                    REMAINING_REUSE_BYTES.set(Some(remaining_bytes - length));
+                }
                 // The collector would free a string with the other white.
                 if (*string).marks & (marks ^ WHITE_MARKS) != 0 {
                     (*string).marks ^= WHITE_MARKS;

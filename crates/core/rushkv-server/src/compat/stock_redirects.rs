@@ -11,14 +11,14 @@ use crate::frontend::topology::split_address;
 const MIN_SILENCE_DURATION: Duration = Duration::from_secs(1);
 
 impl Server {
-    /// Returns whether the managers and a backup of each partition that this server leads have stopped answering.
-    /// The cluster has then probably moved those partitions, and this server cannot learn it. The primary of a partition
+    /// Returns whether the managers and all backups of a partition that this server leads have stopped answering.
+    /// The cluster has then probably moved that partition, and this server cannot learn it. The primary of a partition
     /// whose members all work is not isolated, because clients need its slot map to reach that partition.
     pub(crate) fn detect_isolation(&mut self) -> bool {
         if !self.topology.is_health_outdated(self.now)
             || !self
                 .iter_led_partitions(PartitionId::FIRST)
-                .any(|partition| self.find_silent_backup(partition).is_some())
+                .any(|partition| self.are_backups_silent(partition))
         {
             return false;
         }
@@ -30,10 +30,18 @@ impl Server {
         })
     }
 
+    fn is_peer_silent(&self, peer: Member) -> bool {
+        self.replicator.get_peer_silence(peer).is_some_and(|duration| duration >= MIN_SILENCE_DURATION)
+    }
+
+    fn are_backups_silent(&self, partition: PartitionId) -> bool {
+        let backups = &self.replicator.get_map().partitions[partition].backups;
+        !backups.is_empty() && backups.iter().all(|&backup| self.is_peer_silent(backup))
+    }
+
     fn find_silent_backup(&self, partition: PartitionId) -> Option<Member> {
-        self.replicator.get_map().partitions[partition].backups.iter().copied().find(|&backup| {
-            self.replicator.get_peer_silence(backup).is_some_and(|duration| duration >= MIN_SILENCE_DURATION)
-        })
+        let backups = &self.replicator.get_map().partitions[partition].backups;
+        backups.iter().copied().find(|&backup| self.is_peer_silent(backup))
     }
 
     /// Returns whether this server leads `partition`, and can serve no request, because a backup and the managers are silent.

@@ -139,6 +139,9 @@ fn primary_that_reaches_only_one_backup_sends_clients_to_the_other() {
                 String::from_utf8_lossy(&script.simulation.operator.sessions[&session].0).into_owned();
             let address = &script.simulation.world.machines[successor].client_address;
             assert!(reply.starts_with("-MOVED") && reply.trim_end().ends_with(address.as_str()), "{reply}");
+            // Without managers, a new client still needs the map to reach other partitions.
+            let other_session = script.open_session(primary);
+            assert_occurrences(script, other_session, &[("CLUSTER SLOTS", "16383", 1)]);
         });
     }
 }
