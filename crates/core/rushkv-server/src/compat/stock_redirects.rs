@@ -9,6 +9,9 @@ use crate::frontend::topology::split_address;
 
 /// The time for which a backup must have left a probe unanswered to count as unreachable.
 const MIN_SILENCE_DURATION: Duration = Duration::from_secs(1);
+/// The same for a redirect while another backup answers. That is more often an outage of the managers, in which the silent backup
+/// has not taken over, and a client is better off here.
+const MIN_PARTIAL_SILENCE_DURATION: Duration = Duration::from_secs(30);
 
 impl Server {
     /// Returns whether the managers and all backups of a partition that this server leads have stopped answering.
@@ -26,7 +29,7 @@ impl Server {
         self.replicator.watch_peers();
         self.iter_led_partitions(PartitionId::FIRST).all(|partition| {
             let backups = &self.replicator.get_map().partitions[partition].backups;
-            backups.is_empty() || self.find_silent_backup(partition).is_some()
+            backups.is_empty() || backups.iter().any(|&backup| self.is_peer_silent(backup))
         })
     }
 
@@ -39,9 +42,15 @@ impl Server {
         !backups.is_empty() && backups.iter().all(|&backup| self.is_peer_silent(backup))
     }
 
-    fn find_silent_backup(&self, partition: PartitionId) -> Option<Member> {
+    /// Returns a backup that has probably taken over, if the managers are silent too.
+    fn find_successor(&self, partition: PartitionId) -> Option<Member> {
         let backups = &self.replicator.get_map().partitions[partition].backups;
-        backups.iter().copied().find(|&backup| self.is_peer_silent(backup))
+        let min_duration = if self.are_backups_silent(partition) {
+            MIN_SILENCE_DURATION
+        } else {
+            MIN_PARTIAL_SILENCE_DURATION
+        };
+        backups.iter().copied().find(|&backup| self.replicator.get_peer_silence(backup) >= Some(min_duration))
     }
 
     /// Returns whether this server leads `partition`, and can serve no request, because a backup and the managers are silent.
@@ -49,7 +58,7 @@ impl Server {
     pub(crate) fn is_isolated_primary(&self, partition: PartitionId) -> bool {
         self.topology.is_health_outdated(self.now)
             && self.is_map_primary(partition)
-            && self.find_silent_backup(partition).is_some()
+            && self.find_successor(partition).is_some()
     }
 
     /// Redirects a new request to a silent backup, which may have taken over, if this server is an isolated primary.
@@ -66,7 +75,7 @@ impl Server {
             return false;
         }
         let map = self.replicator.get_map();
-        let record = self.find_silent_backup(partition).and_then(|backup| map.stores.get(&backup.store));
+        let record = self.find_successor(partition).and_then(|backup| map.stores.get(&backup.store));
         let Some(record) = record else { return false };
         let (backup_host, port) = split_address(&record.info.client_address);
         self.counters.redirects += 1;
