@@ -13,3 +13,5 @@
   (`known_issue_slow_uploads_with_many_arguments_are_closed`).
 - **Rejected,** by reasoning: a grant of the largest request for each, which permits two uploads at a time without any pressure.
 - **Open:** a request that exceeds that eighth with its copy. `known_issue_very_large_request_closes_a_client_that_reads_late`.
+- **Open:** those 30 ms add up. A tester (a model) measured 2.1 s for a write of 300 KB behind 150 slow uploads, instead of 0.3 s, and the reply timeout covers only complete requests.
+  Admitting up to 1 MiB without a turn would let 150 connections fill the budget again. `test_write_with_many_arguments_behind_slow_uploads_ends_at_the_reply_timeout`.

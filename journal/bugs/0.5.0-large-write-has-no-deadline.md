@@ -5,6 +5,9 @@
 - **Fix:** only the other unfinished writes of its flow count.
 - **A regression,** found by a tester (a model): the first write of a bulk load got a deadline, and missed it beside its successors, which failed 13 of 36 pipelines at 50 Mbit/s. Its size still counts if input follows it.
   Test: `first_write_of_a_bulk_load_has_no_deadline`.
+- **A regression of that,** found by a tester (a model) by reading: any input counted, so a large write before a pipelined `WAIT` lost its deadline, and overwrote a later one. The input must now exceed 4 KiB,
+  announce such a request, or end a full read. Test: `test_uncertain_large_write_before_a_wait_does_not_pass_a_write_of_another_proxy`.
+  On an overloaded machine, about 1 in 25 of those pipelines at 50 Mbit/s still fails, with either rule. The cause is not established: three writes of 3 MB that share the link need about the reply timeout.
 - **Tests:** `test_uncertain_large_write_of_a_proxy_does_not_pass_a_write_of_another_proxy`, `test_read_at_a_server_does_not_pass_a_large_uncertain_transaction`, `write_has_a_deadline_unless_its_flow_has_a_large_backlog`.
 - **Cost (calculated):** such a write must start within 0.95 to 1.2 s instead of 1.5 s, depending on the age of the connection's last time report. After an idle minute it is sent twice.
   `../write-fence.md` had rejected this for that cost, but the alternative is a lost write.

@@ -65,3 +65,12 @@ class HalfClosedClientTest(unittest.TestCase):
             [*PARSING_DELAY * 4, ("SET", "key", "earlier")], [("SET", "key", "later"), *deletions]
         )
         self.assertNotEqual(value, b"earlier", OVERWRITE_MESSAGE)
+
+    @known_issue(OVERWRITE_MESSAGE, depends_on_race=True)
+    def test_write_does_not_follow_a_later_one_if_backpressure_hides_the_close(self) -> None:
+        # It exceeds the receive window of the proxy, which keeps the end of the input in the kernel of the client.
+        padding = [("SET", "{key}:padding", "x" * 1_000)] * 4_000
+        value = self.execute_in_order(
+            [*PARSING_DELAY * 2, ("SET", "key", "earlier"), ("DBSIZE",), *padding], [("SET", "key", "later")]
+        )
+        self.assertNotEqual(value, b"earlier", OVERWRITE_MESSAGE)

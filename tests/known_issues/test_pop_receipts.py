@@ -1,6 +1,7 @@
 """Popped items that are lost, doubled or needlessly stored as dead letters."""
 
 import contextlib
+import signal
 import socket
 import ssl
 import struct
@@ -18,6 +19,14 @@ from undelivered_pops import LARGE_ITEM, QUEUE, abort_pop, count_copies, start_p
 
 # A busy machine causes no failover.
 SERVER_OPTIONS = [f"--server-option={bound}-eviction-timeout=2000" for bound in ("min", "max")]
+TCP_FIN_WAIT1 = "04"
+
+
+def has_ended_output(server_port: int, client_port: int) -> bool:
+    """Returns whether the server of a local connection has ended its output, which the client has not acknowledged."""
+    rows = (line.split() for line in Path("/proc/net/tcp").read_text().splitlines()[1:])
+    expected = f"{server_port:04X}", f"{client_port:04X}", TCP_FIN_WAIT1
+    return any((row[1][-4:], row[2][-4:], row[3]) == expected for row in rows)
 
 
 class PopReceiptTest(unittest.TestCase):
@@ -44,6 +53,22 @@ class PopReceiptTest(unittest.TestCase):
             with contextlib.closing(Connection(address)) as consumer:
                 self.assertIsInstance(consumer.execute_pipeline([("BLPOP", QUEUE, 0), ("QUIT",)])[0], list)
         self.assertEqual(count_copies(connection), 0, "delivered items are dead letters")
+
+    def test_stopping_proxy_ends_its_output_before_the_acknowledgment_of_a_pop(self) -> None:
+        """A worker sends that acknowledgment with its next request, which would get no reply."""
+        cluster, connection = self.start_cluster()
+        proxy = self.enterContext(cluster.run_proxy("--reply-timeout=15000"))
+        # It fits into the send buffer of the proxy, but not into the receive buffer of `start_pop`.
+        item = b"x" * 10_000
+        self.assertEqual(connection.execute_command("RPUSH", QUEUE, item), 1)
+        with start_pop(proxy.address) as consumer, consumer.makefile("rb") as reader:
+            self.assertEqual(consumer.recv(1), b"*")
+            ports = consumer.getpeername()[1], consumer.getsockname()[1]
+            proxy.send_signal(signal.SIGTERM)
+            # A wait for the acknowledgment would last 8 s.
+            wait_until(lambda: has_ended_output(*ports), "the end of the output", timeout_seconds=7)
+            self.assertTrue(reader.read().endswith(item + b"\r\n"), "the reply is incomplete")
+        proxy.wait_for_exit()
 
     def test_undelivered_item_of_a_conditional_pop_is_kept(self) -> None:
         cluster, connection = self.start_cluster()

@@ -1,11 +1,12 @@
 """The replies of the proxy after its reply timeout, and their guarantees."""
 
 import contextlib
+import select
 import socket
 import time
 import unittest
 
-from connection import Command, Connection, ErrorReply
+from connection import Command, Connection, ErrorReply, encode_command
 from dev_cluster import DevCluster
 from known_issue import known_issue
 from test_requests import SERVER_OPTIONS
@@ -26,6 +27,20 @@ class ProxyTimeoutTest(unittest.TestCase):
         for server in self.cluster.servers:
             self.enterContext(server.keep_frozen())
         time.sleep(0.1)
+
+    @known_issue("the write has no reply", depends_on_race=True)
+    def test_write_with_many_arguments_behind_slow_uploads_ends_at_the_reply_timeout(self) -> None:
+        address = "{}:{}".format(*self.proxied.socket.getpeername())
+        # These hold over a quarter of the budget.
+        for _ in range(5):
+            self.open_connection(address).socket.sendall(encode_command(("ECHO", bytes(8 << 20)))[:7_000_000])
+        request = encode_command(("RPUSH", "queue", *["x" * 10_000] * 30))
+        for uploader in [self.open_connection(address) for _ in range(200)]:
+            uploader.socket.sendall(request[:150_000])
+        time.sleep(0.2)
+        self.proxied.socket.sendall(request)
+        # go-redis repeats a request after 3 s, which is twice the reply timeout.
+        self.assertTrue(select.select([self.proxied.socket], [], [], 3)[0], "the write has no reply")
 
     def test_read_at_a_server_does_not_pass_a_large_uncertain_transaction(self) -> None:
         direct = self.open_connection(self.cluster.fetch_primary("key").address)

@@ -11,7 +11,7 @@ import time
 import unittest
 from unittest.mock import patch
 
-from connection import Connection, ErrorReply
+from connection import Command, Connection, ErrorReply
 from dev_cluster import DevCluster, fetch_metrics, run_process, wait_until
 from known_issue import known_issue
 
@@ -131,8 +131,8 @@ class SlowLinkTest(unittest.TestCase):
         result = connection.execute_command("GET", "key")
         self.assertNotEqual(result, b"earlier", "the write of the failed restore has changed the result")
 
-    def check_uncertain_large_writes(self, write_count: int) -> None:
-        """Holds a pipeline of `write_count` large writes in the relay while another proxy writes their key."""
+    def check_uncertain_large_writes(self, write_count: int, *last_commands: Command) -> None:
+        """Holds a pipeline of `write_count` large writes and `last_commands` in the relay while another proxy writes their key."""
         cluster, release = self.start_relayed_cluster(), threading.Event()
         self.addCleanup(release.set)
         addresses = [self.enterContext(cluster.run_proxy()).address for _ in range(2)]
@@ -141,7 +141,8 @@ class SlowLinkTest(unittest.TestCase):
         self.enterContext(
             patch.object(self, "delay_data", lambda data: b"earlier" in data and release.wait())
         )
-        first.execute_pipeline([("SET", key, "earlier" * 50_000) for key in ("other", "key")[-write_count:]])
+        writes = [("SET", key, "earlier" * 50_000) for key in ("other", "key")[-write_count:]]
+        first.execute_pipeline([*writes, *last_commands])
         wait_until(lambda: second.execute_command("SET", "key", "later") == b"OK", "the later write")
         release.set()
         time.sleep(1)
@@ -150,6 +151,9 @@ class SlowLinkTest(unittest.TestCase):
 
     def test_uncertain_large_write_of_a_proxy_does_not_pass_a_write_of_another_proxy(self) -> None:
         self.check_uncertain_large_writes(1)
+
+    def test_uncertain_large_write_before_a_wait_does_not_pass_a_write_of_another_proxy(self) -> None:
+        self.check_uncertain_large_writes(1, ("WAIT", 1, 100))
 
     @known_issue("the uncertain write has overwritten a later one", depends_on_race=True)
     def test_uncertain_write_behind_a_large_one_does_not_pass_a_write_of_another_proxy(self) -> None:

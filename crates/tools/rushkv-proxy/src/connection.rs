@@ -585,7 +585,9 @@ impl<Stream: AsyncRead + AsyncWrite + Unpin> Connection<Stream> {
             self.account.get_max_reply_bytes()
         };
         let oldest_bytes = oldest_bytes.max(SMALL_TRANSFER_BYTES);
-        self.session.requests.has_unexecuted_input = !self.socket.input.get_bytes().is_empty();
+        let following_bytes = self.socket.input.get_bytes().len().max(self.parser.get_expected_bytes());
+        self.session.requests.has_large_unexecuted_input =
+            following_bytes > SMALL_TRANSFER_BYTES || following_bytes > 0 && self.has_unread_input;
         let has_memory = self.socket.output.get_byte_count() >= output_bytes
             || self.session.send_requests(ReplyAllowance { total_bytes, oldest_bytes });
         self.update_charge();

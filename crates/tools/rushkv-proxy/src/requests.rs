@@ -78,8 +78,8 @@ pub struct Requests {
     shed_step_count: usize,
     /// Whether the connection has an excess demand beside others.
     pub is_excess: bool,
-    /// Whether further requests have started to arrive.
-    pub has_unexecuted_input: bool,
+    /// Whether further requests have started to arrive that are large enough to continue a bulk load.
+    pub has_large_unexecuted_input: bool,
 }
 
 impl Requests {
@@ -105,7 +105,7 @@ impl Requests {
             is_last_repeatable: false,
             shed_step_count: 0,
             is_excess: false,
-            has_unexecuted_input: false,
+            has_large_unexecuted_input: false,
         }
     }
 
@@ -272,7 +272,7 @@ impl Requests {
         let has_memory = self.pipeline.send_batches(allowance, |request, batch| {
             let passing_count = if self.is_excess { EXCESS_PASSING_CALL_COUNT } else { 0 };
             let call_count = self.sender.strong_count() - 1 + passing_count;
-            let flow = Some(Flow { id, call_count, is_continued: self.has_unexecuted_input });
+            let flow = Some(Flow { id, call_count, is_continued: self.has_large_unexecuted_input });
             client.submit_batch(Request { is_resp3, flow, ..request }, batch, &self.sender)
         });
         if !has_memory && client.reply_timeout.is_some_and(|timeout| timeout.is_zero()) {

@@ -209,7 +209,7 @@ struct PartitionState {
     /// 0 while the partition has no route.
     epoch: Epoch,
     server: ServerIndex,
-    /// When `server` first redirected a call without a higher epoch.
+    /// When `server` first redirected a call without a higher epoch, since it last executed one.
     disputed_at: Option<Instant>,
     session_slots: SessionSlots,
     /// The partition's time at its latest `EXPIRED` reply. After a wall clock error it can be ahead of all clocks.

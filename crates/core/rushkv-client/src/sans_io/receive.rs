@@ -278,8 +278,12 @@ impl<Token> ClientCore<Token> {
         }
         let call = self.calls.get_call(index);
         let latency = now - self.get_submission_time(call);
-        let is_from_backup =
-            is_optional && server != self.partitions[self.get_partition_index(call.slot)].server;
+        let partition_index = self.get_partition_index(call.slot);
+        let is_from_backup = is_optional && server != self.partitions[partition_index].server;
+        // Only a primary executes such a call.
+        if !is_optional && refusal_code.is_none() {
+            self.partitions[partition_index].disputed_at = None;
+        }
         if !call.is_write {
             self.hedge_policy.record_reply(now, latency, is_from_backup, has_hedge_won);
             self.hot_slots.record_reply(now, call.slot, call.is_spread, latency);

@@ -93,6 +93,24 @@ fn outdated_redirect_is_not_followed() {
     assert_reply(&cluster, call, ":1");
 }
 
+#[test]
+fn successful_call_restarts_the_timeout_of_a_disputed_route() {
+    let mut cluster = Cluster::start_connected();
+    let former_route = (cluster.partitions[3].epoch, cluster.partitions[3].primary_index);
+    cluster.move_primary(3, 4);
+    cluster.advance_time(100);
+    let current_route = (cluster.partitions[3].epoch, cluster.partitions[3].primary_index);
+    for _ in 0..2 {
+        (cluster.partitions[3].epoch, cluster.partitions[3].primary_index) = former_route;
+        let call = cluster.submit_call(3, true);
+        cluster.advance_time(500);
+        assert_eq!(cluster.client.get_primary_address(3), Some("s4:1"));
+        (cluster.partitions[3].epoch, cluster.partitions[3].primary_index) = current_route;
+        cluster.advance_time(5_000);
+        assert!(matches!(cluster.results[call], Some(Ok(_))));
+    }
+}
+
 /// Returns whether a write succeeds after its partition has returned to an earlier epoch, in which server 4 is not the primary.
 fn try_write_after_rollback(is_former_primary_down: bool) -> bool {
     let mut cluster = Cluster::start_connected();
