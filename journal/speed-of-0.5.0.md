@@ -106,3 +106,19 @@ Six more bulk loads ran on the code of b576da35. Five took 110 to 123 s without 
 
 [Four alternating runs of the optimized executables](../docs/results/performance.md#this-release) of b4d11203 and b576da35 do not show the first regression: the median read p99 of eight periods of 10 s was 5.7 ms against 5.3,
 and the worst 31 against 134. The native write p99 had a median of 6.4 ms against 5.5, inside the range of 0.4.0. The 3.5 to 4.0 ms that 0.4.0 had on an earlier host did not repeat, so the README no longer claims them.
+
+## The cost of the last fixes
+
+Commits b576da35 and b4af13ac alternated three times on the idle machine, with [the same commands](#method), one freeze per run, and `client_paths.py --load-cpus 10-19 --proxy-cpus 20-25 --threads 8 --duration 2`. No figure is worse beyond the spread.
+
+| Figure, latencies in ms | b576da35 | b4af13ac |
+|---|---|---|
+| Native write p99 at 850,000 ops/s | 7.8, 6.9, 8.8 | 6.4, 6.7, 7.7 |
+| Goodput of `peak` in thousands: native | 1,045, 1,050, 1,016 | 1,183, 1,030, 1,277 |
+| Redis protocol | 894, 853, 829 | 1,172, 962, 848 |
+| Proxy | 885, 896, 969 | 1,020, 950, 958 |
+| `large-values` through the proxy | 40, 35, 31 | 33, 35, 39 |
+| `streams`, native | 452, 421, 385 | 476, 474, 450 |
+| Longest write in a freeze | 99, 87, 86 | 49, 64, 73 |
+| Thousands of requests over 5 ms in it | 171, 37, 331 | 35, 40, 36 |
+| Bulk load of `peak-10x.json`, seconds, each without an eviction or a failover | 111, 106, 117 | 104, 111, 107 |

@@ -350,21 +350,7 @@ impl Server {
                 self.store.mark_persisted(partition, version);
                 self.waiting.wake_partition(partition);
             }
-            Notification::Promoted(entries @ CommittedEntries { partition, .. }) => {
-                let predecessor = self.take_predecessor(partition);
-                self.superseded_writes.record_promotion(partition, predecessor, self.now);
-                self.store.promote_partition(host, partition, create_unapplied_entries(entries));
-                if self.promoted_partitions.is_empty() {
-                    self.first_promoted_at = self.now;
-                }
-                self.promoted_partitions.insert(partition);
-                self.begin_recovery_check(partition);
-                self.clients.scheduler.record_promotion(self.now);
-                self.announce_role(partition, true);
-                self.lost_watches.handle_promotion(partition, self.now);
-                self.monitor.reconfigurations.record_promotion(partition, self.now);
-                self.waiting.wake_partition(partition);
-            }
+            Notification::Promoted(entries) => self.handle_promotion(host, entries),
             Notification::SuccessorChosen(partition) => {
                 self.replicator.send_succession_hint(partition, &self.store.list_cached_keys(partition));
             }
@@ -411,6 +397,23 @@ impl Server {
                 self.finish_verification(host, partition, verification);
             }
         }
+    }
+
+    fn handle_promotion(&mut self, host: &mut dyn Host, entries: CommittedEntries) {
+        let partition = entries.partition;
+        let predecessor = self.take_predecessor(partition);
+        self.superseded_writes.record_promotion(partition, predecessor, self.now);
+        self.store.promote_partition(host, partition, create_unapplied_entries(entries));
+        if self.promoted_partitions.is_empty() {
+            self.first_promoted_at = self.now;
+        }
+        self.promoted_partitions.insert(partition);
+        self.begin_recovery_check(partition);
+        self.clients.scheduler.record_promotion(self.now);
+        self.announce_role(partition, true);
+        self.lost_watches.handle_promotion(partition, self.now);
+        self.monitor.reconfigurations.record_promotion(partition, self.now);
+        self.waiting.wake_partition(partition);
     }
 
     fn handle_demotion(&mut self, host: &mut dyn Host, partition: PartitionId, is_planned: bool) {

@@ -388,7 +388,8 @@ mod tests {
         let (shared, charge) = (SharedBudget::new(256 << 20), Arc::default());
         let budget = MemoryBudget::new(shared.clone());
         budget.connection_count.set(1);
-        let account = MemoryAccount { budget, id: 1, charge, backlog_bytes: Cell::new(0) };
+        let account =
+            MemoryAccount { budget, id: 1, charge, backlog_bytes: Cell::new(0), reserve_bytes: Cell::new(0) };
         account.set_charge(Usage { total_bytes: 160 << 20, buffered_bytes: 160 << 20 });
         for (remaining_duration, expected_bytes) in [(DRAIN_DURATION * 100, 32 << 20), (DRAIN_DURATION, 0)] {
             // A stall of the test until the deadline invalidates the attempt.

@@ -215,7 +215,7 @@ fn count_inline_failures(partition: &mut Partition, body: &str, argument_bytes: 
     let (source, argument) = (format!("{body} return 1"), "1".repeat(argument_bytes));
     let reply = partition.run_command(&["EVAL_RO", &source, "0", &argument].map(str::as_bytes), None);
     assert_eq!(format_reply(&reply), ":1", "{body}");
-    partition.round_count as usize
+    partition.round_count
 }
 
 #[test]

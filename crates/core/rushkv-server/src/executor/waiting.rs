@@ -825,11 +825,8 @@ impl Server {
             Some(Wait::Output(_)) if origin.is_ordered() => request.ready_since = Some(self.now),
             Some(_) => request.ready_since = None,
         }
-        let waiting_since = if matches!(wait, Some(Wait::Load(_))) {
-            request.held_since.max(request.output_ready_at)
-        } else {
-            request.held_since
-        };
+        let ready_at = matches!(wait, Some(Wait::Load(_))).then_some(request.output_ready_at);
+        let waiting_since = ready_at.map_or(request.held_since, |time| time.max(request.held_since));
         match wait {
             None => {
                 request.restarts_successor = is_unlimited;
