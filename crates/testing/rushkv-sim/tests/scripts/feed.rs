@@ -95,7 +95,7 @@ fn check_cursor_after_expiry(log_entries: impl Fn(&mut Script)) {
 #[test]
 fn expired_entries_without_a_write_are_no_gap() {
     // The next primary logs an empty entry.
-    check_cursor_after_expiry(|script| _ = script.inject_fault(&[script.get_primary()], POWER_LOSS, 500));
+    check_cursor_after_expiry(|script| script.inject_fault(&[script.get_primary()], POWER_LOSS, 500));
 }
 
 #[test]
