@@ -124,7 +124,7 @@ pub enum Notification {
     Demoted {
         /// The partition.
         partition: PartitionId,
-        /// Whether this server had begun to hand it over, for any reason.
+        /// Whether this server had begun to hand it over for a role swap, a drain or a stop.
         is_planned: bool,
     },
     /// The partition's route, its capacity for writes or the outcome of an earlier write may have changed.

@@ -158,7 +158,8 @@ impl Simulation {
                     load.handle_stream(&mut self.world, connection, event)?;
                 }
                 Step::PubSubTimer => {
-                    self.pubsub.iter_mut().try_for_each(|load| load.handle_timer(&mut self.world))?
+                    self.pubsub.iter_mut().try_for_each(|load| load.handle_timer(&mut self.world))?;
+                    self.check_hub_evictions()?
                 }
                 Step::ClientTimer(endpoint) if endpoint == self.operator.endpoint => {
                     self.feed.iter_mut().for_each(|feed| feed.handle_timer(&mut self.world))

@@ -9,13 +9,13 @@ use std::ops::Range;
 use std::time::UNIX_EPOCH;
 
 use anyhow::{Context, anyhow};
-use rushkv_client::{Client, PendingCall, Request};
+use rushkv_client::{Client, Request};
 use rushkv_proxy::Keyspace;
 use rushkv_resp::{Reply, encode_request};
 use rushkv_types::{Slot, WallTime, compute_slot};
 use serde::{Deserialize, Serialize};
 
-use super::restore::split_slots;
+use super::restore::{repeat_refused_request, split_slots};
 use super::restore_runs::is_reserved_key;
 use super::target_checks::{MAX_TIME_LEAD_MS, fetch_latest_time};
 
@@ -112,15 +112,14 @@ impl Fingerprint {
     }
 }
 
-/// Starts to read the version and the deadline of each of `names`, which have one slot.
-fn start_state_read(client: &Client, names: &[Vec<u8>]) -> PendingCall {
+/// Returns the commands that read the version and the deadline of each of `names`.
+fn encode_state_read(names: &[Vec<u8>]) -> Vec<u8> {
     let mut commands = Vec::new();
     for name in names {
         encode_request(&mut commands, &[&b"RKV.VERSION"[..], name]);
         encode_request(&mut commands, &[&b"PEXPIRETIME"[..], name]);
     }
-    let slot = compute_slot(&names[0]);
-    client.submit_request(Request { slot, is_transaction: true, commands: &commands, ..Request::default() })
+    commands
 }
 
 /// Returns the state of each of `names`, without the deadlines of fields.
@@ -129,9 +128,15 @@ async fn fetch_states(client: &Client, names: &[Vec<u8>]) -> anyhow::Result<Vec<
     let groups: Vec<_> = slot_groups.flat_map(|names| names.chunks(READ_KEY_COUNT)).collect();
     let mut states = Vec::with_capacity(names.len());
     for groups in groups.chunks(MAX_CONCURRENT_READ_COUNT) {
-        let calls: Vec<_> = groups.iter().map(|names| (names, start_state_read(client, names))).collect();
-        for (names, call) in calls {
-            let reply = call.await?.decode_reply().context("the reply is malformed")?;
+        let reads: Vec<_> = groups.iter().map(|names| encode_state_read(names)).collect();
+        let mut calls = Vec::with_capacity(groups.len());
+        for (names, commands) in groups.iter().zip(&reads) {
+            let slot = compute_slot(&names[0]);
+            let request = Request { slot, is_transaction: true, commands, ..Request::default() };
+            calls.push((names, request, client.submit_request(request)));
+        }
+        for (names, request, call) in calls {
+            let (_, reply) = repeat_refused_request(client, request, call).await?;
             let replies = reply.as_array().unwrap_or(std::slice::from_ref(&reply));
             if let Some(message) = replies.iter().find_map(Reply::as_error) {
                 return Err(anyhow!("{}", String::from_utf8_lossy(message)));

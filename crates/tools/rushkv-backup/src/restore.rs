@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
 use rushkv_cli_support::admin_client::AdminClient;
-use rushkv_client::{Client, Request};
+use rushkv_client::{Client, PendingCall, Request};
 use rushkv_commands::resolve_command;
 use rushkv_proxy::Keyspace;
 use rushkv_resp::Reply;
@@ -38,6 +38,8 @@ const ATOMIC_BATCH_NAME_BYTES: usize = rushkv_commands::MAX_MUTATION_BYTES - 2 *
 const ELEMENT_OVERHEAD_BYTES: usize = 24;
 /// The space of deleted keys returns only after a checkpoint, so a write that a full disk refuses is repeated.
 const FULL_DISK_DELAY: Duration = Duration::from_secs(1);
+/// A request with this error has only deleted a part of the expired fields, and each repetition deletes more.
+const INCOMPLETE_PURGE_ERROR: &[u8] = b"ERR more fields have expired than one request can delete";
 /// Exists in the target cluster from before the first write of a restore until after its last one.
 pub(super) const LOCK_KEY: &str = "rushkv:restore-in-progress";
 pub(super) const FOREIGN_WRITE_ERROR: &str =
@@ -237,6 +239,26 @@ pub(super) async fn execute_command(
     Ok(Client::new(client.get_config().clone()).execute_command(arguments).await?.reply)
 }
 
+/// Returns the version and the reply of `call`, which executes the transaction `request`. Repeats that for up to [`RETRY_TIMEOUT`]
+/// while a full disk or an incomplete purge refuses it.
+pub(super) async fn repeat_refused_request(
+    client: &Client,
+    request: Request<'_>,
+    mut call: PendingCall,
+) -> anyhow::Result<(u64, Reply<'static>)> {
+    let started_at = Instant::now();
+    loop {
+        let response = call.await?;
+        let reply = response.decode_reply().context("the reply is malformed")?;
+        match reply.as_error().filter(|_| started_at.elapsed() <= RETRY_TIMEOUT) {
+            Some(message) if message.starts_with(b"OOM ") => tokio::time::sleep(FULL_DISK_DELAY).await,
+            Some(message) if message.starts_with(INCOMPLETE_PURGE_ERROR) => {}
+            _ => return Ok((response.version, reply)),
+        }
+        call = client.submit_request(request);
+    }
+}
+
 /// Fails if the cluster has more keys than the `lock_key_count` that this restore has created.
 async fn require_empty_cluster(client: &AdminClient, lock_key_count: i64) -> anyhow::Result<()> {
     let client = Client::new(client.get_config().clone());
@@ -295,18 +317,10 @@ impl PendingTransaction {
 
     /// Executes the commands exactly once, and returns their version and their replies.
     async fn execute_commands(&self, client: &Client) -> anyhow::Result<(u64, Reply<'static>)> {
-        let (slot, commands, started_at) = (self.slot, &self.commands, Instant::now());
+        let (slot, commands) = (self.slot, &self.commands);
         let request = Request { slot, is_write: true, is_transaction: true, commands, ..Request::default() };
-        let (version, reply) = loop {
-            let response = client.submit_request(request).await?;
-            let reply = response.decode_reply().context("the reply is malformed")?;
-            if !reply.as_error().is_some_and(|message| message.starts_with(b"OOM "))
-                || started_at.elapsed() > RETRY_TIMEOUT
-            {
-                break (response.version, reply);
-            }
-            tokio::time::sleep(FULL_DISK_DELAY).await;
-        };
+        let (version, reply) =
+            repeat_refused_request(client, request, client.submit_request(request)).await?;
         let replies = reply.as_array().unwrap_or(std::slice::from_ref(&reply));
         if let Some(message) =
             replies.iter().filter_map(Reply::as_error).find(|message| !is_error_harmless(message))

@@ -17,6 +17,7 @@ use common::{BINARY, ClusterSettings, PlainClient, Process, Role, TIMEOUT, TestC
 use rushkv_client::{Client, ClientConfig, Transaction};
 use rushkv_resp::{Reply, encode_request};
 use rushkv_types::{compute_slot, get_partition};
+use rustix::process::{Pid, Signal, kill_process};
 use tokio::runtime::Runtime;
 
 const FUTURE_TIME: &str = "4102444800123";
@@ -644,15 +645,86 @@ fn restore_succeeds_while_its_keys_and_fields_expire() {
         database.execute_command(&[&["HPEXPIRE", &hash, &ttl_ms, "FIELDS"], fields].concat());
     }
     // This key is in a later slot, so the others expire between their restore and its check.
-    let large_key =
-        (0..).map(|index| index.to_string()).find(|key| compute_slot(key.as_bytes()) > compute_slot(b"a"));
-    database.execute_command(&["SET", &large_key.unwrap(), &"v".repeat(1 << 20)]);
+    write_key_of_a_later_slot(&database, 1 << 20);
     database.run_admin("backup", directory.path()).unwrap();
     drop(database);
     let target = Database::start(3, 2);
     let mut process = start_slow_restore(&target, directory.path());
     let message = std::io::read_to_string(process.0.stderr.take().unwrap()).unwrap();
     assert!(process.0.wait().unwrap().success(), "{message}");
+}
+
+/// Stores a string of `byte_count` bytes, which a restore writes after the keys with the hash key `a`, and returns its key.
+fn write_key_of_a_later_slot(database: &Database, byte_count: usize) -> String {
+    let key =
+        (0..).map(|index| index.to_string()).find(|key| compute_slot(key.as_bytes()) > compute_slot(b"a"));
+    let key = key.unwrap();
+    database.execute_command(&["SET", &key, &"v".repeat(byte_count)]);
+    key
+}
+
+#[test]
+fn restore_succeeds_if_more_fields_expire_than_one_request_can_delete() {
+    let (source, target) = (Database::start(3, 1), Database::start(3, 1));
+    // With this key, one request deletes a few hundred fields.
+    let (hash, directory) = (format!("{{a}}{}", "k".repeat(32 << 10)), tempfile::tempdir().unwrap());
+    let fields: Vec<_> = (0..800).map(|index| index.to_string()).collect();
+    source.execute_command(&["HSET", &hash, "persistent", "1"]);
+    let last_key = write_key_of_a_later_slot(&source, 8 << 20);
+    let deadline = UNIX_EPOCH.elapsed().unwrap() + Duration::from_secs(14);
+    let deadline_ms = deadline.as_millis().to_string();
+    for fields in fields.chunks(50) {
+        let mut command = vec!["HSETEX", &hash, "PXAT", &deadline_ms, "FIELDS", "50"];
+        command.extend(fields.iter().flat_map(|field| [field.as_str(), "1"]));
+        source.execute_command(&command);
+    }
+    source.run_admin("backup", directory.path()).unwrap();
+    drop(source);
+    let mut command = target.cluster.create_tool_command("admin");
+    command.args(["restore", "--max-rate=8MiB"]).arg(directory.path());
+    let mut process = Process(command.stderr(Stdio::piped()).spawn().unwrap());
+    let check_last_key = || {
+        ensure!(target.execute_command(&["EXISTS", &last_key]) == Reply::Integer(1), "{last_key} is absent");
+        Ok(())
+    };
+    wait_until(TIMEOUT, check_last_key).unwrap();
+    // The rate leaves 1 s between the last write and the check. The pause moves the deadline into that interval.
+    kill_process(Pid::from_child(&process.0), Signal::STOP).unwrap();
+    std::thread::sleep(deadline.saturating_sub(UNIX_EPOCH.elapsed().unwrap()));
+    kill_process(Pid::from_child(&process.0), Signal::CONT).unwrap();
+    let message = std::io::read_to_string(process.0.stderr.take().unwrap()).unwrap();
+    assert!(process.0.wait().unwrap().success(), "{message}");
+    assert_eq!(target.execute_command(&["HEXISTS", &hash, "persistent"]), Reply::Integer(1));
+}
+
+#[test]
+#[should_panic(expected = "the restore has succeeded without the hash")]
+fn known_issue_restore_does_not_check_a_hash_with_an_expired_field() {
+    let database = Database::start(3, 1);
+    let has_field = |field| database.execute_command(&["HEXISTS", "{a}:hash", field]) == Reply::Integer(1);
+    write_key_of_a_later_slot(&database, 1 << 20);
+    database.execute_command(&["HSET", "{a}:hash", "persistent", "1"]);
+    // The backup must end before the deadline.
+    let directory = (0..6).find_map(|exponent| {
+        let (ttl, directory) = ((1 << exponent).to_string(), tempfile::tempdir().unwrap());
+        database.execute_command(&["HSETEX", "{a}:hash", "EX", &ttl, "FIELDS", "1", "expiring", "1"]);
+        database.run_admin("backup", directory.path()).unwrap();
+        has_field("expiring").then_some(directory)
+    });
+    let directory = directory.expect("no backup has ended before the deadline");
+    let check_expiry = || {
+        ensure!(!has_field("expiring"), "the field has not expired");
+        Ok(())
+    };
+    wait_until(TIMEOUT, check_expiry).unwrap();
+    let target = Database::start(3, 1);
+    let mut process = start_slow_restore(&target, directory.path());
+    let delete_hash = || {
+        ensure!(target.execute_command(&["DEL", "{a}:hash"]) == Reply::Integer(1), "the hash is absent");
+        Ok(())
+    };
+    wait_until(TIMEOUT, delete_hash).unwrap();
+    assert!(!process.0.wait().unwrap().success(), "the restore has succeeded without the hash");
 }
 
 #[test]

@@ -109,8 +109,7 @@ impl Primary {
             context.reads.modify_state(state.partition).group = None;
             let last_entry = state.log.get_last();
             state.unresolved_entry = (last_entry.version > state.commit_version).then_some(last_entry);
-            let is_planned = self.successor.is_some_and(|successor| successor.draining_since.is_some())
-                || state.proposal.as_ref().is_some_and(|open| open.proposal.primary != context.member);
+            let is_planned = self.is_change_planned(state, context);
             context.notify_server(Notification::Demoted { partition: state.partition, is_planned });
         }
         context.manager.request_report();

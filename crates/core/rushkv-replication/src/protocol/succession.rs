@@ -7,8 +7,8 @@
 //! It then lets the open transactions of its clients finish, and begins no new one. A client library that learns the new
 //! primary in the middle of a transaction would continue it there without its watches.
 
-use rushkv_types::Duration;
 use rushkv_types::control::ChangeReason;
+use rushkv_types::{Duration, StoreState};
 
 use super::backup_reads::LONG_CACHE_LIFETIME;
 use super::context::Context;
@@ -57,6 +57,18 @@ impl Primary {
             && self.prepare_successor(state, context, successor, SWAP_PREPARATION_TIMEOUT)
             && self.pass_barrier(state, context)
             && self.drain_transactions(context)
+    }
+
+    /// Returns whether this primary has begun to pass its role on for a role swap, a drain or a stop.
+    /// Any other handover is the failover of an unfit primary.
+    pub fn is_change_planned(&self, state: &ReplicaState, context: &Context) -> bool {
+        let store = context.map.stores.get(&context.member.store);
+        let is_leaving =
+            context.health.is_stopping || store.is_some_and(|record| record.state == StoreState::Draining);
+        let proposal = state.proposal.as_ref().map(|open| &open.proposal);
+        let change = proposal.filter(|proposal| proposal.primary != context.member);
+        self.successor.is_some_and(|successor| successor.draining_since.is_some())
+            || change.is_some_and(|change| is_leaving || change.reason == ChangeReason::RoleSwap)
     }
 
     /// Returns whether no transaction is open and no message is unreleased, or the change has waited long enough for them.

@@ -22,6 +22,21 @@ fn delivery_resumes_within_200_ms_of_the_failure_of_a_primary() {
 }
 
 #[test]
+fn subscription_outlasts_the_handover_of_a_primary_with_a_stalled_or_slow_disk() {
+    for fault in [FaultKind::StallDisk, FaultKind::SlowDiskMs(300)] {
+        run_script(|script| {
+            script.simulation.start_pubsub(1).unwrap();
+            let primary = script.get_primary();
+            script.inject_fault(&[primary], fault.clone(), 2_000);
+            script.wait_until(|script| script.get_primary() != primary);
+            script.run_for(4_000);
+            assert_eq!(script.simulation.get_hub_eviction_count(), 0);
+            script.simulation.finish_pubsub().unwrap();
+        });
+    }
+}
+
+#[test]
 fn messages_of_scripts_and_transactions_are_relayed_in_order() {
     run_adjusted_script(
         |plan| (plan.topology.partition_count, plan.topology.server_count) = (8, 5),

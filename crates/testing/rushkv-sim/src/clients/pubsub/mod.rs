@@ -10,7 +10,7 @@ use rushkv_client::{CallError, CallResult, ClientSettings, Request, Transport};
 use rushkv_pubsub::{Hub, HubCommand, OutputSink, SubscriberId, TopicKind};
 use rushkv_resp::{Protocol, Reply, encode_request, parse_reply};
 use rushkv_types::driver::ConnectionId;
-use rushkv_types::{Address, Random, compute_slot};
+use rushkv_types::{Address, Epoch, Random, StoreState, compute_slot};
 
 use self::oracle::{MessageId, Oracle, Receptions, create_violation};
 use super::native::NativeClient;
@@ -107,6 +107,8 @@ pub struct PubSubLoad {
     /// The hub's only subscriber, which subscribes again only after the hub has evicted it.
     hub_subscriber: (SubscriberId, Receptions),
     hub_eviction_count: u64,
+    /// The number of evictions that a planned change permits, by the index of the partition and the epoch of its primary.
+    permitted_evictions: BTreeMap<(usize, Epoch), u64>,
 }
 
 fn add_hub_subscriber(hub: &mut Hub, now: rushkv_types::Instant) -> SubscriberId {
@@ -149,6 +151,7 @@ impl PubSubLoad {
             hub_links: HubLinks::new(),
             hub_subscriber: (id, Receptions::new()),
             hub_eviction_count: 0,
+            permitted_evictions: BTreeMap::new(),
         }
     }
 
@@ -432,18 +435,36 @@ impl Simulation {
         })
     }
 
-    /// Checks that delivery has resumed and that the hub has evicted its subscriber only for abandoned messages, and closes all connections.
-    pub fn finish_pubsub(&mut self) -> Result<(), Violation> {
-        self.set_publishers_paused(false);
-        self.wait_for_messages(usize::MAX)?;
-        let max_count = self.world.probe_counts.get("server_pubsub_messages_abandoned").copied().unwrap_or(0);
-        let eviction_count = self.get_hub_eviction_count();
+    /// Requires each eviction of the hub's subscriber to follow the request of a planned change. A failure alone permits none.
+    pub(crate) fn check_hub_evictions(&mut self) -> Result<(), Violation> {
+        let Some(load) = &mut self.pubsub else { return Ok(()) };
+        let map = &self.cluster.map;
+        let has_drain = map.stores.values().any(|record| record.state == StoreState::Draining);
+        for (index, configuration) in map.partitions.iter().enumerate() {
+            let has_swap = configuration.preferred_primary.is_some()
+                || !configuration.targets.contains(&configuration.primary.store);
+            // A stopping primary can announce its unreleased messages when it closes its connections, and at its demotion.
+            let count =
+                if self.injector.has_pending_shutdown() { 2 } else { u64::from(has_drain || has_swap) };
+            let permitted_count =
+                load.permitted_evictions.entry((index, configuration.primary_epoch)).or_default();
+            *permitted_count = count.max(*permitted_count);
+        }
+        let (eviction_count, max_count) = (load.hub_eviction_count, load.permitted_evictions.values().sum());
         if eviction_count > max_count {
             let message = format!(
                 "the hub has evicted its subscriber {eviction_count} times, expected at most {max_count}"
             );
             return Err(create_violation(ViolationKind::Availability, message));
         }
+        Ok(())
+    }
+
+    /// Checks that delivery has resumed and that no eviction was unexpected, and closes all connections.
+    pub fn finish_pubsub(&mut self) -> Result<(), Violation> {
+        self.set_publishers_paused(false);
+        self.wait_for_messages(usize::MAX)?;
+        self.check_hub_evictions()?;
         if let Some(load) = self.pubsub.take() {
             let hub_connections = load.hub_links.values().map(|link| link.0);
             let connections = load.stock_connections.into_keys().chain(hub_connections);
