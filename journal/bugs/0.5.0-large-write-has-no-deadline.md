@@ -7,7 +7,7 @@
   Test: `first_write_of_a_bulk_load_has_no_deadline`.
 - **A regression of that,** found by a tester (a model) by reading: any input counted, so a large write before a pipelined `WAIT` lost its deadline, and overwrote a later one. The input must now exceed 4 KiB,
   announce such a request, or end a full read. Test: `test_uncertain_large_write_before_a_wait_does_not_pass_a_write_of_another_proxy`.
-  On an overloaded machine, about 1 in 25 of those pipelines at 50 Mbit/s still fails, with either rule. The cause is not established: three writes of 3 MB that share the link need about the reply timeout.
+  On an overloaded machine, 4 of 72 of those pipelines at 50 Mbit/s still failed, and 6 of 72 at b576da35, which gives them no deadline. The cause is not established: three writes of 3 MB that share the link need about the reply timeout.
 - **Tests:** `test_uncertain_large_write_of_a_proxy_does_not_pass_a_write_of_another_proxy`, `test_read_at_a_server_does_not_pass_a_large_uncertain_transaction`, `write_has_a_deadline_unless_its_flow_has_a_large_backlog`.
 - **Cost (calculated):** such a write must start within 0.95 to 1.2 s instead of 1.5 s, depending on the age of the connection's last time report. After an idle minute it is sent twice.
   `../write-fence.md` had rejected this for that cost, but the alternative is a lost write.
