@@ -15,7 +15,7 @@ use xxhash_rust::xxh3::xxh3_64;
 pub enum ReceiptEffect {
     /// The items have returned with this command.
     Push(String, String),
-    /// This command has added or removed a dead letter.
+    /// This command has added or removed a dead letter, or has repeated a return that a recovery has rolled back with its pop.
     Write(String, String),
     /// The key has its deadline again.
     Deadline(String),
@@ -74,8 +74,9 @@ pub(super) struct ReceiptLedger {
     receipts: BTreeMap<Vec<u8>, Receipt>,
     open_names: BTreeSet<Vec<u8>>,
     abandoned_names: BTreeSet<Vec<u8>>,
-    /// The name and the `pop_hash` of each confirmed receipt. A pop that a recovery commits again still has only one reply.
-    confirmations: BTreeSet<(Vec<u8>, u64)>,
+    /// The name and the `pop_hash` of each returned (`true`) or confirmed (`false`) receipt. A pop that a recovery commits again
+    /// still has only one operation in the history.
+    decisions: BTreeSet<(Vec<u8>, u64, bool)>,
     /// The keys whose pop record has a deadline.
     expiring_keys: BTreeSet<String>,
     deadlines: KeyDeadlines,
@@ -172,7 +173,9 @@ impl ReceiptLedger {
                         _ => _ = self.abandoned_names.insert(key.name.to_vec()),
                     }
                     if let Some(receipt) = self.receipts.get(key.name).filter(|_| !is_copy) {
-                        let is_new = || self.confirmations.insert((key.name.to_vec(), receipt.pop_hash));
+                        let is_new = |is_pushed| {
+                            self.decisions.insert((key.name.to_vec(), receipt.pop_hash, is_pushed))
+                        };
                         describe_decision(receipt, was_open, &mutations, is_new, effects);
                         returns.entry(receipt.push[1].clone().into_bytes()).or_insert(receipt.deadline_index);
                     }
@@ -207,11 +210,13 @@ impl ReceiptLedger {
 }
 
 /// Appends the effects of the `mutations` that close or abandon `receipt`.
+///
+/// `is_new_decision` records a return (`true`) or a confirmation (`false`), and returns whether it is the first one of this pop.
 fn describe_decision(
     receipt: &Receipt,
     was_open: bool,
     mutations: &[Mutation<'_>],
-    is_new_confirmation: impl FnOnce() -> bool,
+    is_new_decision: impl FnOnce(bool) -> bool,
     effects: &mut Vec<ReceiptEffect>,
 ) {
     let (Receipt { push, may_be_cancelled, .. }, queue) = (receipt, &receipt.push[1]);
@@ -225,7 +230,10 @@ fn describe_decision(
             && matches!(each.change, Change::PutElement { .. })
     });
     if is_pushed {
-        effects.push(ReceiptEffect::Push(queue.clone(), push.join(" ")));
+        // A receipt is open for a second return only if a recovery has committed its pop again.
+        let is_repeated = !is_new_decision(true) && was_open;
+        let create_effect = if is_repeated { ReceiptEffect::Write } else { ReceiptEffect::Push };
+        effects.push(create_effect(queue.clone(), push.join(" ")));
         let has_deadline = |each: &Mutation<'_>| {
             each.key.name == queue.as_bytes()
                 && matches!(each.change, Change::PutHeader(header) if header.expires_at.is_some())
@@ -236,7 +244,7 @@ fn describe_decision(
     } else if push[0] != "ZADD"
         && !may_be_cancelled
         && !dead_letter_writes.iter().any(|write| write.starts_with("HSET"))
-        && is_new_confirmation()
+        && is_new_decision(false)
     {
         // The release of a member that has been added again looks the same.
         effects.push(ReceiptEffect::Confirmation(queue.clone(), push[2..].iter().rev().cloned().collect()));
@@ -258,8 +266,8 @@ mod tests {
         [&[2, 0, time, 0, 0, 0], mutations.as_bytes()].concat()
     }
 
-    /// Commits a pop of the same item at each of `pop_times`, with its confirmation and a recovery. Returns how many confirmations count.
-    fn count_confirmations(pop_times: &[u8]) -> usize {
+    /// Commits a pop of the same item at each of `pop_times`, followed by the entry of `build_decision` and a recovery. Returns the effects.
+    fn commit_pops(pop_times: &[u8], build_decision: impl Fn(u8) -> Vec<u8>) -> Vec<ReceiptEffect> {
         let mut value = vec![0; 9];
         value.extend(
             b"*6\r\n$11\r\nRKV.RELEASE\r\n$1\r\nq\r\n$1\r\n1\r\n$5\r\nLPUSH\r\n$1\r\nq\r\n$4\r\nitem\r\n",
@@ -268,12 +276,37 @@ mod tests {
         let header = Header { object_type, expires_at: None, version, member_count: 0, value: &value };
         let (mut ledger, mut effects) = (ReceiptLedger::default(), Vec::new());
         for &time in pop_times {
-            for change in [Change::PutHeader(header), Change::DeleteHeader] {
-                ledger.record_commit(&build_entry(time, change), &mut effects).unwrap();
+            for entry in [build_entry(time, Change::PutHeader(header)), build_decision(time)] {
+                ledger.record_commit(&entry, &mut effects).unwrap();
             }
             ledger.restart_log(&[]);
         }
+        effects
+    }
+
+    /// Confirms the pop at each of `pop_times`. Returns how many confirmations count.
+    fn count_confirmations(pop_times: &[u8]) -> usize {
+        let effects = commit_pops(pop_times, |time| build_entry(time, Change::DeleteHeader));
         effects.iter().filter(|effect| matches!(effect, ReceiptEffect::Confirmation(..))).count()
+    }
+
+    /// Returns the item of the pop at each of `pop_times` to its list, and counts the returns that need a pop of their own.
+    fn count_returns(pop_times: &[u8]) -> usize {
+        let mut push = MutationBuffer::default();
+        push.push_change(Key::from_user(b"q"), Change::PutElement { element: b"index", value: b"item" });
+        let build_return = |time| [&build_entry(time, Change::DeleteHeader), push.as_bytes()].concat();
+        let effects = commit_pops(pop_times, build_return);
+        effects.iter().filter(|effect| matches!(effect, ReceiptEffect::Push(..))).count()
+    }
+
+    #[test]
+    fn pop_that_a_recovery_commits_again_is_returned_once() {
+        assert_eq!(count_returns(&[10, 10]), 1);
+    }
+
+    #[test]
+    fn later_pop_of_the_same_items_under_the_same_name_is_returned_too() {
+        assert_eq!(count_returns(&[10, 11]), 2);
     }
 
     #[test]
