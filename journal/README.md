@@ -18,6 +18,7 @@ Each file records one design decision: the problem, the options with their figur
 - [Restarts under load](restarts-under-load.md)
 - [Review of withdrawn proposals](withdrawal-review.md)
 - [Which losses are impossible to prevent](fault-model-review.md)
+- [The last check of the promises of 0.5.0](last-check-of-the-promises.md)
 - [One fence for uncertain and abandoned writes](write-fence.md)
 - [What the fixes of 0.5.0 cost](cost-of-the-0.5.0-fixes.md)
 - [The feature version](feature-version.md)

@@ -17,3 +17,5 @@ seeds of its plan did not reach that state again, so it has no regression plan. 
 ## The last fixes
 
 Do 100,000 further seeds pass after the last changes to disk stalls, stream deliveries, retained logs and redirects? That takes over an hour on eight idle cores, so it runs on one machine with 32.
+
+On 998f90ca, 80,000 seeds of `swarm` from 270500000, 15,000 of `outage-swarm`, 3,000 of `standby-swarm` and 2,000 of `delay-swarm` had [one failure](0.5.0-seed-270537713.md).
