@@ -8,3 +8,5 @@
   Each tenure of a primary permits one eviction if a swap or a drain was requested during it, and two after a stop. An unused permission does not expire, because faults can delay the announcement.
 - **Test:** `subscription_outlasts_the_handover_of_a_primary_with_a_stalled_or_slow_disk`.
 - **Cost:** as before that fix, such a failover can lose messages without notice.
+
+A reviewer (a model) found the oracle `check_hub_evictions` sound, but weaker than its predecessor, which permitted no eviction. Its permissions are pooled over all partitions and never expire, so an early stop can hide a later wrong eviction. It has no planted bug.
