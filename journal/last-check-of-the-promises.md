@@ -9,7 +9,7 @@ Their machine had a load average of 30 to 90, so they checked no bound tighter t
 | Stock libraries with TLS and users under faults, and comparisons with Valkey | ioredis, node-redis, GLIDE and redis-py; 25,000 commands | STOCK-1, STREAM-2, PUBSUB-4, 5, 7, LUA-3, 5, SEC-2, 3, PROXY-8, 9, CONN-8, OVERLOAD-2, CORE-6 |
 | The operator's tools, by the manual alone | With TLS, users, 2,048 partitions and faults: the restore of an inbox and of a cluster, a switchover, a promotion and a failback, each exact | BACKUP-1-4, ARCHIVE-1-5, STANDBY-2-7, FEED-6, STREAM-5, IMPORT-1, 2, 4, OPS-4, 5, UPG-1, UPGRADE-1, 2, MGR-6, 7, 10, HISTORY-1, STOR-8, 10, ID-1-4, MON-1, 3 |
 
-The histories had no loss and no wrong answer. The directed checks found 14 bugs, and the testers of the fixes 10 more, most of which those fixes had caused. Each is in [bugs/](bugs), and the [README](../README.md#known-issues) lists those that remain.
+The histories had no loss and no wrong answer. The last one ran on the final product code: 450,764 operations, 60 faults and a longest outage of 3.6 s. The directed checks found 14 bugs, and the testers of the fixes 12 more, most of which those fixes had caused. Each is in [bugs/](bugs), and the [README](../README.md#known-issues) lists those that remain.
 
 ## Not checked by these testers
 
@@ -22,6 +22,6 @@ The histories lack power loss, stopped monotonic clocks, network delay and the R
 
 - A restore without `--time` into another cluster may ignore an interrupted restore at the archive's end, and a full store may stop the pruning (both by reading).
 - A backup may include the reserved keys of a running restore, and the receipt of an expired queue as a dead letter (both by reading).
-- A large write at the proxy that over 4 KiB of reads follow behind a `WAIT` counts as a bulk load, and so has no deadline (by reading).
+- A large write at the proxy that over 4 KiB of reads follow behind a `WAIT` counts as a bulk load, and so has no deadline. It overwrote a later write in 3 of 3 runs, which the known issues cover.
 - A switchover of 2,048 partitions under faults took 36 to 52 s at a load average of 70, and the status sometimes stayed unhealthy for 12 s after a fault.
 - A half-closed pipeline of `WATCH`, `MULTI` and `EXEC` counts as a lost watch, although it has executed.
