@@ -97,3 +97,15 @@ fn run_known_issue(name: &str, seed_count: usize) {
 fn known_issue_primary_with_a_delay_below_the_timeout_keeps_its_role() {
     run_known_issue("primary_with_a_delay_below_the_timeout", 200);
 }
+
+#[test]
+#[should_panic(expected = "no write and read completed within 10 s")]
+fn known_issue_partition_refuses_requests_while_a_tiny_hold_queue_stays_full() {
+    run_known_issue("full_hold_queue_after_an_upgrade", 1);
+}
+
+#[test]
+#[should_panic(expected = "a library would repeat the applied increments")]
+fn known_issue_write_applies_behind_a_retryable_error_of_its_pipeline() {
+    run_known_issue("write_applies_behind_a_retryable_error", 1);
+}
